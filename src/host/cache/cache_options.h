@@ -20,10 +20,10 @@ std::unique_ptr<DirtyBlocks> create_dirty_blocks(CacheShard& shard,
                                                  OverlayCache& overlay);
 using DirtyBlocksFactory = decltype(&create_dirty_blocks);
 
-// Background writeback starts at 1/2 of a dirty limit, and writers are slowed from 3/4 of it.
-// The dirty limits count whole blocks.
 inline constexpr uint64_t kAutomaticForwarding = UINT64_MAX;
 
+// Background writeback starts at 1/2 of a dirty limit, and writers are slowed from 3/4 of it.
+// The dirty limits count whole blocks.
 struct CacheOptions {
   // Raised to 64 KiB if it is smaller.
   uint64_t capacity_bytes = 1 * kGiB;

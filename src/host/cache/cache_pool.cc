@@ -43,11 +43,18 @@ CachePool::CachePool(const CacheOptions& options, const std::vector<Runtime*>& s
 
 CachePool::~CachePool() = default;
 
+// Each disk needs at least one block of it.
+size_t CachePool::get_dirty_reserve_block_count() const {
+  const size_t limit = limits_.host_dirty_block_count;
+  return std::clamp(2 * get_disk_count(), limit / 8, limit / 2);
+}
+
+// With the smallest reserve, the pressure starts at half of the limit.
 bool CachePool::add_dirty_blocks(int64_t count) {
   const int64_t host_count = dirty_block_count_ += count;
   // The hysteresis keeps a steady writer from notifying every disk of the host for each batch.
   const bool had_pressure = has_dirty_pressure_;
-  const size_t threshold = limits_.host_dirty_block_count * (had_pressure ? 7 : 8) / 16;
+  const size_t threshold = get_shared_dirty_block_count() * (had_pressure ? 7 : 8) / 14;
   const bool has_pressure = std::cmp_greater(host_count, threshold);
   if (has_pressure != had_pressure) {
     has_dirty_pressure_ = has_pressure;

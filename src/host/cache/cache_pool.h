@@ -54,6 +54,12 @@ class CachePool {
 
   void add_disks(int count) { disk_count_ += count; }
   size_t get_disk_count() const { return disk_count_; }
+  // The last part of the host's dirty limit, which disks whose writeback is blocked cannot exhaust.
+  size_t get_dirty_reserve_block_count() const;
+  // The rest of that limit.
+  size_t get_shared_dirty_block_count() const {
+    return limits_.host_dirty_block_count - get_dirty_reserve_block_count();
+  }
   // Returns true if the addition starts a period of dirty pressure.
   bool add_dirty_blocks(int64_t count);
   // May be negative, because the shards publish their changes in batches.

@@ -57,14 +57,9 @@ wire::CacheStats CacheShard::get_stats() const {
 }
 
 BlockTable& CacheShard::create_table() {
-<<<<<<< released
-  ++pool_.disk_count_;
-  update_dirty_pressure(pool_.dirty_block_count_);
-||||||| 3101ec1
-  ++pool_.disk_count_;
-=======
   pool_.add_disks(1);
->>>>>>> f59c5a9
+  // The pressure threshold depends on the disk count.
+  publish_dirty_blocks(0);
   return *tables_.emplace_back(std::make_unique<BlockTable>());
 }
 
@@ -209,42 +204,12 @@ void CacheShard::add_dirty_blocks(int64_t count) {
   if (std::cmp_less(std::abs(unpublished_dirty_count_), get_limits().batch_block_count)) {
     return;
   }
-<<<<<<< released
-  update_dirty_pressure(pool_.dirty_block_count_ += std::exchange(unpublished_dirty_count_, 0));
+  publish_dirty_blocks(std::exchange(unpublished_dirty_count_, 0));
 }
 
-// It takes at least one block for each disk.
-size_t CacheShard::get_reserve_block_count() const {
-  const size_t limit = get_limits().host_dirty_block_count;
-  return std::clamp(2 * get_host_disk_count(), limit / 8, limit / 2);
-}
-
-// With the smallest reserve, the pressure starts at half of the limit.
-void CacheShard::update_dirty_pressure(int64_t host_count) {
-  // The hysteresis keeps a steady writer from notifying every disk of the host for each batch.
-  const bool had_pressure = has_dirty_pressure();
-  const size_t threshold = get_shared_block_count() * (had_pressure ? 7 : 8) / 14;
-  const bool has_pressure = std::cmp_greater(host_count, threshold);
-  if (has_pressure != had_pressure) {
-    pool_.has_dirty_pressure_ = has_pressure;
-    if (has_pressure) {
-      notify_pressure_listeners();
-    }
-||||||| 3101ec1
-  const int64_t host_count = pool_.dirty_block_count_ += std::exchange(unpublished_dirty_count_, 0);
-  // The hysteresis keeps a steady writer from notifying every disk of the host for each batch.
-  const bool had_pressure = has_dirty_pressure();
-  const size_t threshold = get_limits().host_dirty_block_count * (had_pressure ? 7 : 8) / 16;
-  const bool has_pressure = std::cmp_greater(host_count, threshold);
-  if (has_pressure != had_pressure) {
-    pool_.has_dirty_pressure_ = has_pressure;
-    if (has_pressure) {
-      notify_pressure_listeners();
-    }
-=======
-  if (pool_.add_dirty_blocks(std::exchange(unpublished_dirty_count_, 0))) {
+void CacheShard::publish_dirty_blocks(int64_t count) {
+  if (pool_.add_dirty_blocks(count)) {
     notify_pressure_listeners();
->>>>>>> f59c5a9
   }
 }
 

@@ -43,30 +43,15 @@ class CacheShard {
 
   // The remaining methods are internal to this library.
 
-<<<<<<< released
-  const CacheLimits& get_limits() const { return pool_.limits_; }
-  DirtyBlocksFactory get_dirty_blocks_factory() const { return pool_.dirty_blocks_factory_; }
-  size_t get_host_disk_count() const { return pool_.disk_count_; }
-  // The last part of the host's dirty limit, which disks whose writeback is blocked cannot exhaust.
-  size_t get_reserve_block_count() const;
-  // The rest of that limit.
-  size_t get_shared_block_count() const {
-    return get_limits().host_dirty_block_count - get_reserve_block_count();
-  }
-||||||| 3101ec1
-  const CacheLimits& get_limits() const { return pool_.limits_; }
-  DirtyBlocksFactory get_dirty_blocks_factory() const { return pool_.dirty_blocks_factory_; }
-  size_t get_host_disk_count() const { return pool_.disk_count_; }
-=======
   const CacheLimits& get_limits() const { return pool_.get_limits(); }
   DirtyBlocksFactory get_dirty_blocks_factory() const { return pool_.get_dirty_blocks_factory(); }
   size_t get_host_disk_count() const { return pool_.get_disk_count(); }
   ConvergenceQueue& get_convergence_queue() { return pool_.get_convergence_queue(); }
->>>>>>> f59c5a9
+  size_t get_dirty_reserve_block_count() const { return pool_.get_dirty_reserve_block_count(); }
+  size_t get_shared_dirty_block_count() const { return pool_.get_shared_dirty_block_count(); }
   ShardCounters& get_counters() { return counters_; }
   BaseLayer& get_base_layer() { return pool_.get_base_layer(); }
   Runtime& get_runtime() { return *slot_.runtime; }
-  // For tasks that outlive the disk that started them.
 
   // Returns an empty table that takes part in eviction until retire_table.
   BlockTable& create_table();
@@ -103,7 +88,7 @@ class CacheShard {
   bool request_reclaim_above(size_t share);
   void handle_reclaim_request();
   void refill_reserve(size_t max_batch_count);
-  void update_dirty_pressure(int64_t host_count);
+  void publish_dirty_blocks(int64_t count);
   void notify_pressure_listeners();
 
   CachePool& pool_;

@@ -1,6 +1,5 @@
 #include "host/cache/cached_disk.h"
 
-#include "base/common/guards.h"
 #include "host/cache/handoff/update_receiver.h"
 #include "host/cache/handoff/update_sender.h"
 #include "host/cache/read/disk_reader.h"
@@ -65,42 +64,22 @@ Task<Result<std::vector<Extent>>> CachedDisk::get_block_status(ByteRange range, 
 
 Task<Result<>> CachedDisk::check_free_space() { return components_->writeback.check_free_space(); }
 
-<<<<<<< released
-void CachedDisk::start_convergence(std::shared_ptr<TokenBucket> rate_limit) {
-  if (is_guard_enabled("convergence")) {
-    components_->writer.start_convergence(std::move(rate_limit));
-  }
-||||||| 3101ec1
-void CachedDisk::start_convergence(uint64_t max_bytes_per_second) {
-  if (is_guard_enabled("convergence")) {
-    components_->writer.start_convergence(max_bytes_per_second);
-  }
-=======
 Task<Result<>> CachedDisk::write_back_early(BandwidthLimiter& limiter) {
   return components_->writeback.flush_all(wire::TRAFFIC_CLASS_WRITEBACK, &limiter);
 }
 
 void CachedDisk::start_convergence(std::shared_ptr<BandwidthLimiter> limiter) {
   components_->writer.start_convergence(std::move(limiter));
->>>>>>> f59c5a9
 }
 
 void CachedDisk::stop_convergence() { components_->writer.stop_convergence(); }
 
-<<<<<<< released
-void CachedDisk::set_throttle_suspended(bool is_suspended) {
-  components_->writer.set_throttle_suspended(is_suspended);
-}
+void CachedDisk::release_held_replies() { components_->writer.release_held_replies(); }
 
 const LimitedWriteTotals& CachedDisk::get_limited_write_totals() const {
   return components_->writer.get_limited_write_totals();
 }
 
-||||||| 3101ec1
-=======
-void CachedDisk::release_held_replies() { components_->writer.release_held_replies(); }
-
->>>>>>> f59c5a9
 WritebackStatus CachedDisk::get_writeback_status() const {
   WritebackStatus status = components_->writer.get_writeback_status();
   status.blocking_reason = components_->writeback.get_blocking_reason();

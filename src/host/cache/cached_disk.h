@@ -3,7 +3,6 @@
 #include <memory>
 
 #include "base/common/bandwidth_limiter.h"
-#include "base/common/token_bucket.h"
 #include "base/io/block_device.h"
 #include "host/cache/cache_shard.h"
 #include "host/cache/handoff/handoff_types.h"
@@ -33,33 +32,15 @@ class CachedDisk final : public BlockDevice {
 
   // Source of a handoff.
 
-<<<<<<< released
-  // Writes back continuously, within rate_limit (bytes; null is unlimited), and slows a guest that outruns
-||||||| 3101ec1
-  // Writes back continuously, at most max_bytes_per_second (0 is unlimited), and slows a guest that outruns
-=======
   // Writes back what is dirty now as background traffic, and does not slow the guest.
   Task<Result<>> write_back_early(BandwidthLimiter& limiter);
   // Writes back continuously within `limiter`, which may be null, and slows a guest that outruns
->>>>>>> f59c5a9
   // writeback until the remainder fits a short final flush.
-<<<<<<< released
-  void start_convergence(std::shared_ptr<TokenBucket> rate_limit);
-||||||| 3101ec1
-  void start_convergence(uint64_t max_bytes_per_second);
-=======
   void start_convergence(std::shared_ptr<BandwidthLimiter> limiter);
->>>>>>> f59c5a9
   // Also releases the writes that convergence delays. Call it as soon as the guest is paused.
   void stop_convergence();
-<<<<<<< released
-  // Convergence delays no write while this is set, for a guest that may be paused already.
-  void set_throttle_suspended(bool is_suspended);
-||||||| 3101ec1
-=======
   // Acknowledges the writes that the throttle is holding, without ending the convergence.
   void release_held_replies();
->>>>>>> f59c5a9
   WritebackStatus get_writeback_status() const;
   const LimitedWriteTotals& get_limited_write_totals() const;
   Task<Result<>> flush_for_switchover();

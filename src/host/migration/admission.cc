@@ -94,7 +94,6 @@ Task<Result<>> Admission::wait_until_converged() {
   TimePoint deadline = kNoDeadline;
   for (auto status = disks_.get_writeback_status(); !status.is_converged;
        status = disks_.get_writeback_status()) {
-<<<<<<< released
     recent_peak_bytes =
         get_time() > deadline - timeout_ / 2 ? std::max(recent_peak_bytes, status.dirty_bytes) : 0;
     const double min_recovery_bytes =
@@ -102,12 +101,7 @@ Task<Result<>> Admission::wait_until_converged() {
     const bool is_recovering = get_time() >= deadline &&
                                recent_peak_bytes > status.dirty_bytes + min_recovery_bytes &&
                                ++recovery_count <= kMaxRecoveryCount;
-    if (status.dirty_bytes < lowest_dirty_bytes || is_recovering) {
-||||||| 3101ec1
-    if (status.dirty_bytes < lowest_dirty_bytes) {
-=======
-    if (status.dirty_bytes < lowest_dirty_bytes || status.is_queued) {
->>>>>>> f59c5a9
+    if (status.dirty_bytes < lowest_dirty_bytes || status.is_queued || is_recovering) {
       lowest_dirty_bytes = status.dirty_bytes;
       deadline = get_time() + timeout_;
     } else if (get_time() >= deadline) {
@@ -169,36 +163,16 @@ Task<Result<>> Admission::maintain_admission(hypervisor::VirtualMachine& vm, Mem
   Duration paused_duration{};
   for (TimePoint check_time = get_time();;) {
     co_await sleep_for(kRecheckInterval);
-<<<<<<< released
     const Duration interval = get_time() - check_time;
     check_time += interval;
-    wait_reason_ = find_pause_obstacle(2, budget, std::nullopt);
-||||||| 3101ec1
-    wait_reason_ = find_pause_obstacle(2, budget, std::nullopt);
-=======
     wait_reason_ = find_pause_blocking_reason(budget, std::nullopt);
->>>>>>> f59c5a9
     if (wait_reason_.empty() && !destination_check) {
       wait_reason_ = destination_check.error().message;
     }
-<<<<<<< released
-    memory_stream.set_paused(!wait_reason_.empty());
+    memory_sender.set_paused(!wait_reason_.empty());
     paused_duration += wait_reason_.empty() ? 0s : interval;
     if (paused_duration >= timeout_) {
       co_return make_error(ErrorCode::kLimitExceeded, "the memory copy was paused for {} in total: {}",
-||||||| 3101ec1
-    memory_stream.set_paused(!wait_reason_.empty());
-    if (wait_reason_.empty()) {
-      admission_time = get_time();
-    } else if (get_time() - admission_time >= timeout_) {
-      co_return make_error(ErrorCode::kLimitExceeded, "the memory copy was paused for {}: {}",
-=======
-    memory_sender.set_paused(!wait_reason_.empty());
-    if (wait_reason_.empty()) {
-      admission_time = get_time();
-    } else if (get_time() - admission_time >= timeout_) {
-      co_return make_error(ErrorCode::kLimitExceeded, "the memory copy was paused for {}: {}",
->>>>>>> f59c5a9
                            format_duration(timeout_), wait_reason_);
     }
     // QEMU can wait for the requests of a stopped guest before it reports the stop.
@@ -225,28 +199,6 @@ Task<Result<>> Admission::flush_and_check_destination() {
   co_return (co_await collect_results(std::move(tasks))).front();
 }
 
-<<<<<<< released
-std::string Admission::find_pause_obstacle(int step_count, Duration budget,
-                                           std::optional<TimePoint> start_time) {
-  replication::OwnershipGroup& ownership = disks_.get_ownership();
-  const Duration commit_latency = ownership.get_commit_latency();
-  commit_history_.record_wait(commit_latency);
-  std::string stalls = describe_stalls(commit_history_, "commits", pause_deadline_);
-  // A server that stalls is as silent as one that is unreachable, until a ping to it has failed.
-  if (!ownership.can_serve() || !ownership.is_quorum_reachable()) {
-    if (!stalls.empty()) {
-      return stalls;
-    }
-    return ownership.describe_io_stall().server_ids.empty()
-               ? "storage has stalled: commit_latency=" + format_duration(commit_latency)
-               : "a quorum of storage servers is unreachable";
-||||||| 3101ec1
-std::string Admission::find_pause_obstacle(int step_count, Duration budget,
-                                           std::optional<TimePoint> start_time) {
-  replication::OwnershipGroup& ownership = disks_.get_ownership();
-  if (!ownership.can_serve() || !ownership.is_quorum_reachable()) {
-    return "a quorum of storage servers is unreachable";
-=======
 bool Admission::needs_final_flush() const {
   return disks_.get_writeback_status().dirty_bytes > 0 ||
          disks_.get_ownership().get_source().has_uncommitted_record();
@@ -271,15 +223,24 @@ std::string Admission::describe_excess_delay(Duration extra_budget) const {
 
 std::string Admission::find_pause_blocking_reason(Duration budget, std::optional<TimePoint> start_time) {
   ownership::OwnershipGroup& ownership = disks_.get_ownership();
-  if (!ownership.can_serve() || !ownership.get_commit_probe().check_quorum_health()) {
-    return "a quorum of storage servers is unreachable";
->>>>>>> f59c5a9
+  ownership::CommitProbe& probe = ownership.get_commit_probe();
+  const Duration commit_latency = probe.get_commit_latency().current;
+  commit_history_.record_wait(commit_latency);
+  std::string stalls = describe_stalls(commit_history_, "commits", pause_deadline_);
+  // A server that stalls is as silent as one that is unreachable, until a ping to it has failed.
+  if (!ownership.can_serve() || !probe.check_quorum_health()) {
+    if (!stalls.empty()) {
+      return stalls;
+    }
+    return ownership.describe_io_stall().server_ids.empty()
+               ? "storage has stalled: commit_latency=" + format_duration(commit_latency)
+               : "a quorum of storage servers is unreachable";
   }
   const cache::WritebackStatus status = disks_.get_writeback_status();
   if (!status.blocking_reason.empty()) {
     return "the final flush would fail: " + describe_writeback(status);
   }
-<<<<<<< released
+  probe.start_measurement();
   const std::optional<QueueEstimator::Estimate>& queue = queue_estimator_.get_estimate();
   if (!queue) {
     return "the hypervisor has not reported the guest's queued requests";
@@ -294,12 +255,6 @@ std::string Admission::find_pause_blocking_reason(Duration budget, std::optional
                             : ", or stop and start the VM, whose QEMU process an earlier release started",
         queue->request_count);
   }
-||||||| 3101ec1
-  const Duration commit_latency = ownership.get_commit_latency();
-=======
-  ownership.get_commit_probe().start_measurement();
-  const Duration commit_latency = ownership.get_commit_probe().get_commit_latency().current;
->>>>>>> f59c5a9
   const Duration round_trip_time = cache_sender_.get_round_trip_time();
   // The guest can write until it stops, so the final flush counts as a commit even if nothing is dirty now.
   const Duration estimate = status.estimated_flush_duration + 2 * commit_latency + round_trip_time;
@@ -310,7 +265,6 @@ std::string Admission::find_pause_blocking_reason(Duration budget, std::optional
         format_duration(estimate), format_duration(budget), format_duration(commit_latency),
         format_duration(round_trip_time), describe_writeback(status));
   }
-<<<<<<< released
   // A guest that cannot repeat its reads stays paused until they are answered.
   const hypervisor::VirtualMachine* vm = attachment_.get_vm();
   const bool waits_for_reads = vm != nullptr && !vm->can_repeat_requests();
@@ -334,14 +288,7 @@ std::string Admission::find_pause_blocking_reason(Duration budget, std::optional
   if (!stalls.empty()) {
     return stalls;
   }
-  return !start_time || ownership.is_commit_latency_recent(*start_time) ? "" : "measuring the commit latency";
-||||||| 3101ec1
-  return !start_time || ownership.is_commit_latency_recent(*start_time) ? "" : "measuring the commit latency";
-=======
-  return !start_time || ownership.get_commit_probe().is_commit_latency_recent(*start_time)
-             ? ""
-             : "measuring the commit latency";
->>>>>>> f59c5a9
+  return !start_time || probe.is_commit_latency_recent(*start_time) ? "" : "measuring the commit latency";
 }
 
 }  // namespace handoff::migration

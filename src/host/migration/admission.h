@@ -36,14 +36,8 @@ class Admission {
   // that fails, it pauses memory_sender, so that the copy cannot reach the stop.
   Task<Result<>> maintain_admission(hypervisor::VirtualMachine& vm, MemorySender& memory_sender);
 
-<<<<<<< released
   QueueEstimator& get_queue_estimator() { return queue_estimator_; }
-  // The current obstacle with its figures, or an empty string.
-||||||| 3101ec1
-  // The current obstacle with its figures, or an empty string.
-=======
   // The current blocking reason with its measurements, or an empty string.
->>>>>>> f59c5a9
   const std::string& get_wait_reason() const { return wait_reason_; }
 
  private:

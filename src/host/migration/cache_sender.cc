@@ -11,8 +11,6 @@ namespace {
 constexpr uint64_t kMaxWarmBytesPerLateUpdate = 32 * kKiB;
 constexpr Duration kIdleRoundInterval = 200ms;
 constexpr Duration kLateRoundInterval = 50ms;
-// Far below the destination's idle timeout. Writeback repays any tokens that an update owes after that.
-constexpr Duration kMaxRateLimitDelay = 1s;
 // While the migration waits for writeback, the hot set takes at most 1/this of the bandwidth limit.
 constexpr int kHotSetShareDivisor = 10;
 
@@ -52,7 +50,7 @@ Task<Result<bool>> CacheSender::send_round() {
       break;
     }
     cache::CachedDisk& disk = *disks_.get_caches()[index];
-    const bool is_limited = get_time() < next_warm_time_;
+    const bool is_limited = get_time() < get_next_warm_time();
     cache::OutgoingUpdate update = disk.take_update(is_limited ? 0 : max_warm_bytes);
     has_more = has_more || is_limited || update.has_more;
     update_start_time_ = get_time();
@@ -68,37 +66,26 @@ Task<Result<bool>> CacheSender::send_round() {
     min_update_duration_ = std::min(min_update_duration_, last_update_duration_);
     update_ended_.notify_all();
 
-<<<<<<< released
-    if (rate_limit_ && payload_size > 0) {
-      co_await wait_for_rate_limit(payload_size);
-||||||| 3101ec1
-    if (max_bytes_per_second_ != 0) {
-      co_await sleep_until(update_start_time_ +
-                           Duration(Duration(1s) * payload_size / max_bytes_per_second_));
-=======
     if (payload_size > 0) {
       next_warm_time_ = limiter_.reserve_bytes(payload_size, get_time());
+      if (const uint64_t limit = limiter_.get_bytes_per_second(); limit != 0) {
+        next_shared_warm_time_ =
+            get_time() + cache::compute_duration(payload_size * kHotSetShareDivisor, limit);
+      }
     }
-    if (get_time() < next_warm_time_) {
+    if (const TimePoint warm_time = get_next_warm_time(); get_time() < warm_time) {
       // The destination's idle timeout needs updates during a long wait too.
-      co_await sleep_until(std::min(next_warm_time_, get_time() + kIdleRoundInterval));
->>>>>>> f59c5a9
+      co_await round_requested_.wait_until(std::min(warm_time, get_time() + kIdleRoundInterval));
     }
   }
   co_return has_more;
 }
 
-// Writeback takes its tokens in much smaller amounts, so taking turns would leave it little.
-Task<> CacheSender::wait_for_rate_limit(uint64_t byte_count) {
-  const TimePoint start_time = get_time();
-  const TimePoint max_end_time = start_time + kMaxRateLimitDelay;
-  co_await sleep_until(std::min(rate_limit_->reserve_tokens(byte_count, start_time), max_end_time));
+// Writeback reserves smaller amounts than an update, so alternating reservations would starve it.
+TimePoint CacheSender::get_next_warm_time() const {
   const bool is_awaited = last_warm_round_ < requested_round_;
-  if (!is_awaited && disks_.get_writeback_status().dirty_bytes > 0) {
-    const Duration share_duration =
-        cache::compute_duration(byte_count * kHotSetShareDivisor, max_bytes_per_second_);
-    co_await round_requested_.wait_until(std::min(start_time + share_duration, max_end_time));
-  }
+  const bool should_yield = !is_awaited && disks_.get_writeback_status().dirty_bytes > 0;
+  return should_yield ? std::max(next_warm_time_, next_shared_warm_time_) : next_warm_time_;
 }
 
 Task<> CacheSender::wait_until_warm(Duration timeout) {

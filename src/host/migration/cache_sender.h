@@ -11,23 +11,9 @@ namespace handoff::migration {
 // The rounds also show each side that the other is alive.
 class CacheSender {
  public:
-<<<<<<< released
-  // The hot set takes a token of rate_limit for each byte, unless that is null and max_bytes_per_second is 0.
-  CacheSender(attachment::DiskSet& disks, DestinationClient& destination, uint64_t max_bytes_per_second,
-              std::shared_ptr<TokenBucket> rate_limit)
-      : disks_(disks),
-        destination_(destination),
-        max_bytes_per_second_(max_bytes_per_second),
-        rate_limit_(std::move(rate_limit)) {}
-||||||| 3101ec1
-  // max_bytes_per_second limits the hot set; 0 is unlimited.
-  CacheSender(attachment::DiskSet& disks, DestinationClient& destination, uint64_t max_bytes_per_second)
-      : disks_(disks), destination_(destination), max_bytes_per_second_(max_bytes_per_second) {}
-=======
   // The hot set waits for `limiter`; deltas do not.
   CacheSender(attachment::DiskSet& disks, DestinationClient& destination, BandwidthLimiter& limiter)
       : disks_(disks), destination_(destination), limiter_(limiter) {}
->>>>>>> f59c5a9
 
   // Sends rounds until stop_rounds is called or a round fails.
   Task<Result<>> send_rounds(const LinkPriority& link_priority);
@@ -48,21 +34,16 @@ class CacheSender {
  private:
   // Returns whether hot blocks remain.
   Task<Result<bool>> send_round();
-  Task<> wait_for_rate_limit(uint64_t byte_count);
+  TimePoint get_next_warm_time() const;
 
   attachment::DiskSet& disks_;
   DestinationClient& destination_;
-<<<<<<< released
-  uint64_t max_bytes_per_second_;
-  std::shared_ptr<TokenBucket> rate_limit_;
-||||||| 3101ec1
-  uint64_t max_bytes_per_second_;
-=======
   BandwidthLimiter& limiter_;
   // Until then, updates have no warm data.
   TimePoint next_warm_time_ = TimePoint::min();
+  // The same while the migration waits for writeback, which then gets most of the bandwidth limit.
+  TimePoint next_shared_warm_time_ = TimePoint::min();
   flow::Window window_{flow::kRepairShare};
->>>>>>> f59c5a9
   uint64_t started_round_count_ = 0;
   uint64_t last_warm_round_ = 0;
   uint64_t requested_round_ = 0;

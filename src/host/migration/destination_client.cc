@@ -45,12 +45,8 @@ Task<Result<>> DestinationClient::prepare_handoff(wire::PrepareRequest request) 
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await call_destination(wire::kPrepareHandoff, std::move(request), timeout));
   id_ = response.id();
-<<<<<<< released
   is_network_pending_ = response.is_network_pending();
-||||||| 3101ec1
-=======
   memory_channel_count_ = response.memory_channel_count();
->>>>>>> f59c5a9
   if (has_machine && !response.has_machine()) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "destination {}: its handoff-host is too old to keep the VM's hardware",
@@ -59,7 +55,6 @@ Task<Result<>> DestinationClient::prepare_handoff(wire::PrepareRequest request) 
   co_return {};
 }
 
-<<<<<<< released
 Task<Result<>> DestinationClient::wait_for_network(std::string& wait_reason) {
   for (const TimePoint deadline = get_time() + kNetworkTimeout; is_network_pending_;) {
     co_await sleep_for(kNetworkPollInterval);
@@ -76,17 +71,6 @@ Task<Result<>> DestinationClient::wait_for_network(std::string& wait_reason) {
   co_return {};
 }
 
-std::shared_ptr<PausableStream> DestinationClient::open_memory_stream() const {
-  return create_memory_sender(runtime_, client_.get_endpoint(), id_);
-}
-
-||||||| 3101ec1
-std::shared_ptr<PausableStream> DestinationClient::open_memory_stream() const {
-  return create_memory_sender(runtime_, client_.get_endpoint(), id_);
-}
-
-=======
->>>>>>> f59c5a9
 Task<Result<wire::CacheUpdateResult>> DestinationClient::update_cache(size_t disk_index,
                                                                       cache::OutgoingUpdate update) {
   wire::UpdateCacheRequest request;
@@ -102,7 +86,6 @@ Task<Result<>> DestinationClient::check_handoff() {
   co_return {};
 }
 
-<<<<<<< released
 Task<Result<Duration>> DestinationClient::measure_link(size_t size) {
   BufferList payload(1, Buffer::allocate_zeroed(size));
   const TimePoint start_time = get_time();
@@ -111,17 +94,8 @@ Task<Result<Duration>> DestinationClient::measure_link(size_t size) {
   co_return get_time() - start_time;
 }
 
-Task<Result<>> DestinationClient::acquire_ownership(wire::AcquireRequest request, Duration timeout) {
-  *request.mutable_id() = id_;
-  CO_RETURN_IF_ERROR(co_await call_destination(wire::kAcquireHandoff, std::move(request), timeout));
-||||||| 3101ec1
-Task<Result<>> DestinationClient::acquire_ownership(wire::AcquireRequest request, Duration timeout) {
-  *request.mutable_id() = id_;
-  CO_RETURN_IF_ERROR(co_await call_destination(wire::kAcquireHandoff, std::move(request), timeout));
-=======
 Task<Result<>> DestinationClient::admit_handoff() {
   CO_RETURN_IF_ERROR(co_await call_destination(wire::kAdmitHandoff, id_, kRequestTimeout));
->>>>>>> f59c5a9
   co_return {};
 }
 

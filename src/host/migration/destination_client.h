@@ -19,37 +19,22 @@ class DestinationClient {
 
   // It must succeed before any other call.
   Task<Result<>> prepare_handoff(wire::PrepareRequest request);
-<<<<<<< released
   // Waits until the destination passes the guest's packets, and meanwhile keeps the cause in wait_reason.
   Task<Result<>> wait_for_network(std::string& wait_reason);
-  std::shared_ptr<PausableStream> open_memory_stream() const;
-||||||| 3101ec1
-  std::shared_ptr<PausableStream> open_memory_stream() const;
-=======
   MemoryDestination get_memory_destination() const {
     return {client_.get_endpoint(), id_, memory_channel_count_};
   }
->>>>>>> f59c5a9
   Task<Result<wire::CacheUpdateResult>> update_cache(size_t disk_index, cache::OutgoingUpdate update);
   // Succeeds if the destination exchanges full-size packets with a quorum of every log, and passes those of
   // the guest.
   Task<Result<>> check_handoff();
-<<<<<<< released
-  // Returns the time until the destination has acknowledged a payload of `size` bytes. An earlier release
-  // fails.
+  // Returns the time until the destination has acknowledged a payload of `size` bytes.
   Task<Result<Duration>> measure_link(size_t size);
-  Task<Result<>> acquire_ownership(wire::AcquireRequest request, Duration timeout);
-  Task<Result<wire::GroupStatus>> commit_handoff(wire::CommitRequest request);
-||||||| 3101ec1
-  Task<Result<>> acquire_ownership(wire::AcquireRequest request, Duration timeout);
-  Task<Result<wire::GroupStatus>> commit_handoff(wire::CommitRequest request);
-=======
   // Lets libvirt proceed with an external migration.
   Task<Result<>> admit_handoff();
   // Returns whether the destination has granted the reservation.
   Task<Result<bool>> reserve_switchover(bool is_needed);
   Task<Result<CommitResponse>> commit_handoff(wire::CommitRequest request);
->>>>>>> f59c5a9
   // Returns whether the destination has promised never to resume.
   Task<Result<bool>> revoke_commit();
   // Best effort: a destination that misses it aborts after its idle timeout.
@@ -64,12 +49,8 @@ class DestinationClient {
 
   rpc::Client client_;
   wire::HandoffId id_;
-<<<<<<< released
   bool is_network_pending_ = false;
-||||||| 3101ec1
-=======
   uint32_t memory_channel_count_ = 0;
->>>>>>> f59c5a9
 };
 
 }  // namespace handoff::migration

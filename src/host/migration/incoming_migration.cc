@@ -77,18 +77,10 @@ Task<Result<>> IncomingMigration::run() {
   }
   fail_pending_requests(result.error());
   attachment_.destroy_vm();
-<<<<<<< released
   // The surrender fails the requests in flight, which an incoming export must repeat.
   attachment_.get_access().set_mode(attachment::AccessMode::kHeld);
-  std::ignore =
-      co_await run_with_timeout(attachment_.get_ownership().surrender(), kSurrenderTimeout, "surrender");
-||||||| 3101ec1
-  std::ignore =
-      co_await run_with_timeout(attachment_.get_ownership().surrender(), kSurrenderTimeout, "surrender");
-=======
   std::ignore = co_await run_with_timeout(attachment_.get_ownership().get_destination().abort_acquisition(),
                                           kAcquisitionAbortTimeout, "surrender");
->>>>>>> f59c5a9
   co_return result;
 }
 
@@ -109,15 +101,6 @@ Result<wire::CacheUpdateResult> IncomingMigration::update_cache(const wire::Upda
   return caches[request.disk_index()]->apply_update(request.update(), payload);
 }
 
-<<<<<<< released
-Result<std::shared_ptr<MemoryReceiver>> IncomingMigration::get_memory_receiver() const {
-  if (!memory_receiver_) {
-    return make_error(ErrorCode::kFailedPrecondition, "the handoff accepts no guest memory: migration_id={}",
-                      id_.migration_id());
-  }
-  return memory_receiver_;
-}
-
 Result<wire::CheckNetworkResponse> IncomingMigration::poll_network() {
   last_request_time_ = get_time();
   wire::CheckNetworkResponse response;
@@ -134,32 +117,14 @@ Result<> IncomingMigration::check_network() const {
   return attachment_.get_vm() == nullptr ? Result<>() : attachment_.get_vm()->check_network();
 }
 
-||||||| 3101ec1
-Result<std::shared_ptr<MemoryReceiver>> IncomingMigration::get_memory_receiver() const {
-  if (!memory_receiver_) {
-    return make_error(ErrorCode::kFailedPrecondition, "the handoff accepts no guest memory: migration_id={}",
-                      id_.migration_id());
-  }
-  return memory_receiver_;
-}
-
-=======
->>>>>>> f59c5a9
 Future<Result<>> IncomingMigration::request_check() {
   last_request_time_ = get_time();
   check_.cancel_all();
   std::exchange(checked_, {}).set_value(make_error(ErrorCode::kCancelled, "a later check has started"));
-<<<<<<< released
   check_.spawn([this]() -> Task<> {
-    const Result<> fitness = co_await attachment_.get_ownership().check_fitness();
+    const Result<> fitness = co_await check_storage();
     checked_.set_value(fitness ? check_network() : fitness);
   });
-||||||| 3101ec1
-  check_.spawn(
-      [this]() -> Task<> { checked_.set_value(co_await attachment_.get_ownership().check_fitness()); });
-=======
-  check_.spawn([this]() -> Task<> { checked_.set_value(co_await check_storage()); });
->>>>>>> f59c5a9
   return checked_;
 }
 
@@ -183,20 +148,14 @@ Future<Result<>> IncomingMigration::request_acquire(wire::AcquireRequest request
 }
 
 Future<Result<>> IncomingMigration::request_commit(const wire::CommitRequest& request) {
-<<<<<<< released
   if (request.elapsed_pause_ns() > 0) {
     const Duration elapsed(std::min<uint64_t>(request.elapsed_pause_ns(), kMaxIdleTimeout.count()));
     pause_start_time_ = std::min(pause_start_time_, get_time() - elapsed);
   }
-  commit_requested_.set_value(true);
-||||||| 3101ec1
-  commit_requested_.set_value(true);
-=======
   if (!commit_requested_.is_ready()) {
     commit_time_ = get_time();
     commit_requested_.set_value(true);
   }
->>>>>>> f59c5a9
   if (request.has_acquire()) {
     request_acquire(request.acquire());
   }
@@ -240,15 +199,9 @@ Task<Result<>> IncomingMigration::run_until_commit() {
     attachment_.get_access().set_mode(attachment::AccessMode::kHeld);
   }
 
-<<<<<<< released
-  CO_RETURN_IF_ERROR(co_await acquire_ownership(co_await acquire_requested_.wait()));
+  CO_RETURN_IF_ERROR(co_await load_guest(co_await acquire_requested_.wait()));
   // An abort is quicker before the source has sent the commit.
   CO_RETURN_IF_ERROR(check_network());
-||||||| 3101ec1
-  CO_RETURN_IF_ERROR(co_await acquire_ownership(co_await acquire_requested_.wait()));
-=======
-  CO_RETURN_IF_ERROR(co_await load_guest(co_await acquire_requested_.wait()));
->>>>>>> f59c5a9
   acquired_.set_value({});
 
   co_await commit_requested_.wait();
@@ -270,23 +223,11 @@ Task<Result<wire::PrepareResponse>> IncomingMigration::prepare_attachment() {
     if (request_.vm().has_qemu()) {
       *response.mutable_machine() = attachment_.get_vm_spec()->qemu().machine();
     }
-<<<<<<< released
-    response.set_is_network_pending(!check_network());
-    if (auto stream = attachment_.get_vm()->get_memory_stream()) {
-      memory_receiver_ = std::make_shared<MemoryReceiver>(std::move(stream));
-    }
-    steps_.spawn(abort_on_vm_exit());
-||||||| 3101ec1
-    if (auto stream = attachment_.get_vm()->get_memory_stream()) {
-      memory_receiver_ = std::make_shared<MemoryReceiver>(std::move(stream));
-    }
-    steps_.spawn(abort_on_vm_exit());
-=======
     CO_ASSIGN_OR_RETURN(const auto listener,
                         co_await attachment_.get_vm()->listen_for_memory(request_.memory_channel_count()));
     CO_RETURN_IF_ERROR(co_await memory_receiver_.set_listener(listener, request_.memory_channel_count()));
     response.set_memory_channel_count(listener.channel_count);
->>>>>>> f59c5a9
+    response.set_is_network_pending(!check_network());
   }
   co_return response;
 }

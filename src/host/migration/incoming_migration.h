@@ -5,8 +5,8 @@
 
 namespace handoff::migration {
 
-// Returns the time since pause_start_time, or 0 for kNoDeadline: a source of version 0.1.0 sends no start
-// time.
+// Returns the time since pause_start_time, or 0 for kNoDeadline, which means that no commit request has
+// stated it.
 Duration measure_pause(TimePoint pause_start_time);
 
 // The destination's side of one handoff attempt. The source's requests are idempotent: each triggers its
@@ -30,14 +30,6 @@ class IncomingMigration {
   Future<Result<>> get_resume_result() const { return resumed_; }
   Result<wire::CacheUpdateResult> update_cache(const wire::UpdateCacheRequest& request,
                                                const Buffer& payload);
-<<<<<<< released
-  // The receiver is closed when this object is destroyed.
-  Result<std::shared_ptr<MemoryReceiver>> get_memory_receiver() const;
-  Result<wire::CheckNetworkResponse> poll_network();
-||||||| 3101ec1
-  // The receiver is closed when this object is destroyed.
-  Result<std::shared_ptr<MemoryReceiver>> get_memory_receiver() const;
-=======
   // Returns whether the reservation is granted.
   bool reserve_switchover(bool is_needed);
   MemoryReceiver& get_memory_receiver() { return memory_receiver_; }
@@ -45,7 +37,7 @@ class IncomingMigration {
   const std::optional<hypervisor::ExternalStart>& get_external_start() const { return external_start_; }
   void record_admission() { admitted_.set_value(true); }
   Future<Result<>> get_vm_creation_result() const { return vm_created_; }
->>>>>>> f59c5a9
+  Result<wire::CheckNetworkResponse> poll_network();
   // Each call probes the logs again, and fails the previous call if that is pending.
   Future<Result<>> request_check();
   // Loads the guest's state and writes nothing to storage.
@@ -63,18 +55,10 @@ class IncomingMigration {
  private:
   Task<Result<>> run_until_commit();
   Task<Result<wire::PrepareResponse>> prepare_attachment();
-<<<<<<< released
   Result<> check_network() const;
-  Task<Result<>> acquire_ownership(wire::AcquireRequest request);
-  Task<Result<>> record_resumed();
-||||||| 3101ec1
-  Task<Result<>> acquire_ownership(wire::AcquireRequest request);
-  Task<Result<>> record_resumed();
-=======
   Task<Result<>> create_vm();
   Task<Result<>> check_storage();
   Task<Result<>> load_guest(wire::AcquireRequest request);
->>>>>>> f59c5a9
   Task<Result<>> resume_as_owner();
   Task<> enforce_idle_timeout();
   Task<> abort_on_vm_exit();
@@ -84,16 +68,12 @@ class IncomingMigration {
   wire::PrepareRequest request_;
   wire::HandoffId id_;
   TimePoint last_request_time_;
-<<<<<<< released
   // On this host's clock. kNoDeadline until a commit request has stated it.
   TimePoint pause_start_time_ = kNoDeadline;
-||||||| 3101ec1
-=======
   // The end of the last successful check of storage.
   TimePoint check_time_;
   // The arrival of the first commit request.
   TimePoint commit_time_;
->>>>>>> f59c5a9
   // Set when this destination aborts, before it destroys the VM.
   std::optional<std::string> failure_;
   TicketQueue::Ticket switchover_ticket_;

@@ -16,17 +16,6 @@ constexpr Duration kMaxOptionDuration = 24h;
 // Added to the longest time for which a live source sends no request.
 constexpr Duration kIdleTimeoutMargin = 2s;
 constexpr Duration kCommitRetryInterval = 50ms;
-<<<<<<< released
-// Longer than the time that a destination needs to reconnect after a network outage.
-constexpr Duration kRevocationTimeout = 10s;
-// The source commits only shortly after the destination has shown that it is alive and reaches storage.
-// For this long the admission shows that, and afterwards only a separate acquire request.
-constexpr Duration kMaxAdmissionAge = 15ms;
-||||||| 3101ec1
-// The source commits only shortly after the destination has shown that it is alive and reaches storage.
-// For this long the admission shows that, and afterwards only a separate acquire request.
-constexpr Duration kMaxAdmissionAge = 15ms;
-=======
 // A destination that leaves a revocation unanswered for this long counts as failed. Equal to the controller's
 // default takeover grace period, within which the nodes of a network outage are expected to return.
 constexpr Duration kRevocationTimeout = 10s;
@@ -37,16 +26,6 @@ constexpr Duration kMinFreezeDuration = 5ms;
 constexpr int kAnswerMarginDivisor = 10;
 // The estimate of a smaller guest's populated RAM may consist mostly of its hypervisor's own memory.
 constexpr uint64_t kMinOverlappedMemorySize = 512 * kMiB;
->>>>>>> f59c5a9
-
-std::shared_ptr<TokenBucket> create_rate_limit(uint64_t max_bytes_per_second) {
-  constexpr Duration kBurstDuration = 10ms;
-  if (max_bytes_per_second == 0) {
-    return nullptr;
-  }
-  return std::make_shared<TokenBucket>(max_bytes_per_second,
-                                       max_bytes_per_second * to_seconds(kBurstDuration));
-}
 
 }  // namespace
 
@@ -75,20 +54,8 @@ OutgoingMigration::OutgoingMigration(Runtime& runtime, attachment::Attachment& a
       limiter_(std::make_shared<BandwidthLimiter>(request_.options().max_bytes_per_second(),
                                                   attachment.get_environment().migration_limiter)),
       destination_(runtime, request_),
-<<<<<<< released
-      rate_limit_(create_rate_limit(request_.options().max_bytes_per_second())),
-      cache_sender_(attachment.get_disks(), destination_, request_.options().max_bytes_per_second(),
-                    rate_limit_),
-      admission_(attachment, destination_, cache_sender_, Duration(request_.options().pause_deadline_ns()),
-||||||| 3101ec1
-      cache_sender_(attachment.get_disks(), destination_, request_.options().max_bytes_per_second()),
-      admission_(attachment.get_disks(), destination_, cache_sender_,
-                 Duration(request_.options().pause_deadline_ns()),
-=======
       cache_sender_(attachment.get_disks(), destination_, *limiter_),
-      admission_(attachment.get_disks(), destination_, cache_sender_,
-                 Duration(request_.options().pause_deadline_ns()),
->>>>>>> f59c5a9
+      admission_(attachment, destination_, cache_sender_, Duration(request_.options().pause_deadline_ns()),
                  Duration(request_.options().converge_timeout_ns())) {
   status_.set_migration_id(request_.migration_id());
   status_.set_group_id(request_.layout().group_id());
@@ -129,22 +96,14 @@ Task<wire::MigrationOutcome> OutgoingMigration::run() {
       decision = {wire::MIGRATION_OUTCOME_FAILED,
                   fmt::format("{}; the abort failed: {}", decision.reason, resumed.error().message)};
     }
-<<<<<<< released
     // A guest's pause has ended with its resume, unless a failure came first.
     if (attachment_.get_vm() == nullptr || status_.pause_ns() == 0) {
       record_pause();
     }
-    const std::string cause = co_await destination_.abort_handoff();
-||||||| 3101ec1
-    record_pause();
-    const std::string cause = co_await destination_.abort_handoff();
-=======
-    record_pause();
     if (!external_copy_allowed_) {
       co_await abort_destination();
     }
     const std::string cause = co_await destination_cause.wait();
->>>>>>> f59c5a9
     if (decision.outcome == wire::MIGRATION_OUTCOME_ABORTED &&
         decision.reason.find(cause) == std::string::npos) {
       decision.reason += fmt::format("; on destination {}: {}", request_.destination_host(), cause);
@@ -235,36 +194,14 @@ Task<Result<>> OutgoingMigration::prepare_destination() {
 
 Task<Result<>> OutgoingMigration::converge_disks_and_memory() {
   const wire::MigrationOptions& options = request_.options();
-<<<<<<< released
-  for (const auto& disk : attachment_.get_disks().get_caches()) {
-    disk->start_convergence(rate_limit_);
-  }
-  spawn_step(cache_sender_.send_rounds());
-||||||| 3101ec1
-  for (const auto& disk : attachment_.get_disks().get_caches()) {
-    disk->start_convergence(options.max_bytes_per_second() / attachment_.get_disks().get_caches().size());
-  }
-  spawn_step(cache_sender_.send_rounds());
-=======
   spawn_step(cache_sender_.send_rounds(attachment_.get_environment().cache_shard.get_link_priority()));
->>>>>>> f59c5a9
   hypervisor::VirtualMachine* vm = attachment_.get_vm();
   const Future<bool> memory_copied;
   if (vm != nullptr) {
-<<<<<<< released
     admission_.get_queue_estimator().start_sampling();
-    memory_stream_ = destination_.open_memory_stream();
-    spawn_step(vm->precopy_memory({.memory_stream = memory_stream_,
-                                   .max_bytes_per_second = options.max_bytes_per_second(),
-||||||| 3101ec1
-    memory_stream_ = destination_.open_memory_stream();
-    spawn_step(vm->precopy_memory({.memory_stream = memory_stream_,
-                                   .max_bytes_per_second = options.max_bytes_per_second(),
-=======
     memory_sender_ = std::make_shared<MemorySender>(get_memory_environment(attachment_.get_environment()),
                                                     destination_.get_memory_destination(), limiter_);
     spawn_step(vm->precopy_memory({.memory_link = memory_sender_,
->>>>>>> f59c5a9
                                    .pause_deadline = Duration(options.pause_deadline_ns()),
                                    .converge_timeout = Duration(options.converge_timeout_ns()),
                                    .interruptions = interruptions_,
@@ -328,24 +265,6 @@ Task<> OutgoingMigration::release_replies_while_frozen() {
   }
 }
 
-// A hypervisor that cannot save requests waits for them before it reports the stop, and answers nothing
-// meanwhile. Under a bandwidth limit, the throttle would stretch that wait.
-Task<> OutgoingMigration::suspend_throttle_during_freezes() {
-  constexpr Duration kPollInterval = 5ms;
-  constexpr Duration kMinFreezeDuration = 10ms;
-  for (bool is_suspended = false; !guest_stopped_.is_ready(); co_await sleep_for(kPollInterval)) {
-    const auto& queue = admission_.get_queue_estimator().get_estimate();
-    const bool is_frozen =
-        queue && !queue->can_be_saved &&
-        interruptions_->start_time.value_or(kNoDeadline) <= get_time() - kMinFreezeDuration;
-    if (std::exchange(is_suspended, is_frozen) != is_frozen) {
-      for (const auto& disk : attachment_.get_disks().get_caches()) {
-        disk->set_throttle_suspended(is_frozen);
-      }
-    }
-  }
-}
-
 Task<Result<std::string>> OutgoingMigration::pause_guest() {
   if (attachment_.get_vm() == nullptr) {
     guest_stopped_.set_value(get_time());
@@ -355,11 +274,11 @@ Task<Result<std::string>> OutgoingMigration::pause_guest() {
   if (is_guard_enabled("admission_until_stop")) {
     spawn_step(maintain_admission_until_stop());
   }
-<<<<<<< released
+  steps_.spawn(release_replies_while_frozen());
+  spawn_step(admit_external_copy());
+  reservation_task_.spawn(memory_sender_->maintain_reservation(
+      std::bind_front(&DestinationClient::reserve_switchover, &destination_)));
   TaskScope scope;
-  if (rate_limit_) {
-    scope.spawn(suspend_throttle_during_freezes());
-  }
   if (attachment_.get_vm()->can_repeat_requests()) {
     scope.spawn([this]() -> Task<> {
       const TimePoint stop_time = co_await guest_stopped_.wait();
@@ -369,13 +288,6 @@ Task<Result<std::string>> OutgoingMigration::pause_guest() {
           admission_.get_queue_estimator().get_saved_request_duration());
     });
   }
-||||||| 3101ec1
-=======
-  steps_.spawn(release_replies_while_frozen());
-  spawn_step(admit_external_copy());
-  reservation_task_.spawn(memory_sender_->maintain_reservation(
-      std::bind_front(&DestinationClient::reserve_switchover, &destination_)));
->>>>>>> f59c5a9
   co_return co_await attachment_.get_vm()->stop_for_switchover(guest_stopped_);
 }
 
@@ -418,7 +330,6 @@ Task<Result<>> OutgoingMigration::enforce_pause_deadline() {
 
 // From here on the destination may run the guest, so only its answer or storage can decide the outcome.
 Task<OutgoingMigration::Decision> OutgoingMigration::commit_handoff() {
-<<<<<<< released
   const auto wait_for_report = [](Future<bool> reported) -> Task<Decision> {
     co_await reported.wait();
     co_return Decision{wire::MIGRATION_OUTCOME_COMPLETED, ""};
@@ -427,14 +338,9 @@ Task<OutgoingMigration::Decision> OutgoingMigration::commit_handoff() {
 }
 
 Task<OutgoingMigration::Decision> OutgoingMigration::commit_or_revoke() {
-  const Decision decision = co_await wait_for_commit_outcome();
-||||||| 3101ec1
-  const Decision decision = co_await wait_for_commit_outcome();
-=======
   const Duration pause_deadline(request_.options().pause_deadline_ns());
   const Decision decision = co_await wait_for_commit_outcome(*pause_start_time_ + get_pause_timeout() +
                                                              pause_deadline / kAnswerMarginDivisor);
->>>>>>> f59c5a9
   if (decision.outcome != wire::MIGRATION_OUTCOME_PENDING) {
     co_return decision;
   }
@@ -456,18 +362,10 @@ Task<bool> OutgoingMigration::revoke_commit() {
     if (const Result<bool> is_revoked = co_await destination_.revoke_commit()) {
       co_return *is_revoked;
     }
-<<<<<<< released
     // The destination's silence is no evidence of its failure while the source itself is partitioned.
-    if (!attachment_.get_ownership().is_quorum_reachable()) {
-      deadline = get_time() + kRevocationTimeout;
-    }
-||||||| 3101ec1
-=======
-    // Silence says nothing about the destination while the source is cut off itself.
     if (!attachment_.get_ownership().get_commit_probe().check_quorum_health()) {
       deadline = get_time() + kRevocationTimeout;
     }
->>>>>>> f59c5a9
     co_await sleep_for(kCommitRetryInterval);
   }
   co_return false;

@@ -42,25 +42,14 @@ class OutgoingMigration {
   Task<Result<>> converge_disks_and_memory();
   Task<> warm_cache_during_copy(uint64_t max_memory_bytes);
   Task<Result<>> maintain_admission_until_stop();
-<<<<<<< released
-  Task<> suspend_throttle_during_freezes();
-||||||| 3101ec1
-=======
   Task<Result<>> admit_external_copy();
   Task<> release_replies_while_frozen();
->>>>>>> f59c5a9
   Task<Result<std::string>> pause_guest();
   Task<Result<>> release_guest(std::string vm_state);
   Task<Result<>> enforce_pause_deadline();
   Task<Decision> commit_handoff();
-<<<<<<< released
   Task<Decision> commit_or_revoke();
-  Task<Decision> wait_for_commit_outcome();
-||||||| 3101ec1
-  Task<Decision> wait_for_commit_outcome();
-=======
   Task<Decision> wait_for_commit_outcome(TimePoint storage_time);
->>>>>>> f59c5a9
   Task<bool> revoke_commit();
   Task<Decision> repeat_commit(Future<std::string> first_failure);
   Task<Decision> consult_storage(Future<std::string> first_failure, TimePoint start_time);
@@ -93,15 +82,7 @@ class OutgoingMigration {
   // Of this migration, within the limit of the host.
   std::shared_ptr<BandwidthLimiter> limiter_;
   DestinationClient destination_;
-<<<<<<< released
-  std::shared_ptr<PausableStream> memory_stream_;
-  // Shared by the writeback of all disks and the hot set. Null if there is no limit.
-  std::shared_ptr<TokenBucket> rate_limit_;
-||||||| 3101ec1
-  std::shared_ptr<PausableStream> memory_stream_;
-=======
   std::shared_ptr<MemorySender> memory_sender_;
->>>>>>> f59c5a9
   CacheSender cache_sender_;
   Admission admission_;
   // Everything that runs before the decision.

@@ -63,23 +63,15 @@ void Server::remove_export(const std::string& name) {
   const auto removed = exports_.extract(name);
 }
 
-<<<<<<< released
-void Server::set_hypervisor(const std::string& name, int process_id, std::shared_ptr<BlockDevice> device) {
-  if (const auto entry = exports_.find(name); entry != exports_.end()) {
-    entry->second.sessions.hypervisor_process_id = process_id;
-    entry->second.sessions.hypervisor_device = std::move(device);
-  }
-}
-
-void Server::fail_hypervisor_requests(const std::string& name, RequestKind kind, const Error& error) {
-||||||| 3101ec1
-void Server::fail_requests(const std::string& name, RequestKind kind, const Error& error) {
-=======
 void Server::close_connections(const std::string& name) {
   if (const auto removed = exports_.extract(name)) {
-    exports_[name].device = removed.mapped().device;
-    exports_[name].is_exclusive = removed.mapped().is_exclusive;
-    exports_[name].accepts_connections = removed.mapped().accepts_connections;
+    const Export& previous = removed.mapped();
+    Export& replacement = exports_[name];
+    replacement.device = previous.device;
+    replacement.sessions.hypervisor_process_id = previous.sessions.hypervisor_process_id;
+    replacement.sessions.hypervisor_device = previous.sessions.hypervisor_device;
+    replacement.is_exclusive = previous.is_exclusive;
+    replacement.accepts_connections = previous.accepts_connections;
   }
 }
 
@@ -100,8 +92,14 @@ bool Server::has_used_connection(const std::string& name) const {
          std::ranges::any_of(entry->second.sessions.sessions, &ServerSession::has_received_request);
 }
 
-void Server::fail_requests(const std::string& name, RequestKind kind, const Error& error) {
->>>>>>> f59c5a9
+void Server::set_hypervisor(const std::string& name, int process_id, std::shared_ptr<BlockDevice> device) {
+  if (const auto entry = exports_.find(name); entry != exports_.end()) {
+    entry->second.sessions.hypervisor_process_id = process_id;
+    entry->second.sessions.hypervisor_device = std::move(device);
+  }
+}
+
+void Server::fail_hypervisor_requests(const std::string& name, RequestKind kind, const Error& error) {
   if (const auto entry = exports_.find(name); entry != exports_.end()) {
     for (ServerSession* session : entry->second.sessions.sessions) {
       if (session->is_hypervisor()) {

@@ -56,7 +56,10 @@ class Server {
   // Closes the export's connections and cancels their requests. Has no effect if `name` is unknown.
   // Must not be called from inside an operation of the export's device.
   void remove_export(const std::string& name);
-<<<<<<< released
+  // Like remove_export, but clients can connect again.
+  void close_connections(const std::string& name);
+  // Makes the export unknown to later handshakes, and keeps its connections.
+  void refuse_connections(const std::string& name);
   // From now on, the export serves the requests of the process `process_id` with `device`, which must have
   // the same contents as the export's. Each of its connections has its own max_in_flight_bytes.
   // Has no effect if `name` is unknown.
@@ -64,19 +67,6 @@ class Server {
   // Cancels the hypervisor's unanswered requests of `kind`, and answers them with `error`. A cancelled write
   // may have taken effect. The conditions of remove_export apply.
   void fail_hypervisor_requests(const std::string& name, RequestKind kind, const Error& error);
-||||||| 3101ec1
-  // Cancels the export's unanswered requests of `kind`, and answers them with `error`. A cancelled write may
-  // have taken effect. The conditions of remove_export apply.
-  void fail_requests(const std::string& name, RequestKind kind, const Error& error);
-=======
-  // Like remove_export, but clients can connect again.
-  void close_connections(const std::string& name);
-  // Makes the export unknown to later handshakes, and keeps its connections.
-  void refuse_connections(const std::string& name);
-  // Cancels the export's unanswered requests of `kind`, and answers them with `error`. A cancelled write may
-  // have taken effect. The conditions of remove_export apply.
-  void fail_requests(const std::string& name, RequestKind kind, const Error& error);
->>>>>>> f59c5a9
 
   bool has_connections(const std::string& name) const;
   // Whether one of the export's connections has sent a request.

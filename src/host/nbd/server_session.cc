@@ -317,15 +317,9 @@ Task<> ServerSession::execute_request(RequestSet& set, std::list<Request>::itera
   } else if (request.command == kCommandFlush) {
     send_reply(request, co_await device.flush());
   } else if (request.command == kCommandBlockStatus) {
-<<<<<<< released
-    send_reply(request, co_await device.get_block_status(range));
-||||||| 3101ec1
-    send_reply(request, co_await device_.get_block_status(range));
-=======
     const StatusScope scope =
         (request.flags & kFlagRequestOne) != 0 ? StatusScope::kFirstExtent : StatusScope::kAllExtents;
-    send_reply(request, co_await device_.get_block_status(range, scope));
->>>>>>> f59c5a9
+    send_reply(request, co_await device.get_block_status(range, scope));
   } else {
     send_reply(request, co_await device.write_zeroes(range, force_unit_access));
   }

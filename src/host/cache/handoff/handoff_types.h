@@ -22,15 +22,11 @@ struct WritebackStatus {
   // The same without a migration's bandwidth limit, which does not apply to the final flush.
   double flush_bytes_per_second = 0;
   Duration estimated_flush_duration{};
-<<<<<<< released
   // The part of that estimate for data beyond what is in flight during one commit latency. Disks that share a
   // link add these durations, and overlap the rest.
   Duration queueing_duration{};
-||||||| 3101ec1
-=======
   // For how long the throttle has been holding replies without releasing one.
   Duration held_reply_duration{};
->>>>>>> f59c5a9
   bool is_converged = true;
   // The guest outruns the disk's share of writeback, so its convergence waits for that of the host's other
   // disks.

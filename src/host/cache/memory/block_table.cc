@@ -96,14 +96,8 @@ std::vector<Block*> BlockTable::find_blocks(ByteRange range) const {
   return blocks;
 }
 
-<<<<<<< released
 Block& BlockTable::create_block(uint64_t offset, BlockList& free_blocks, uint8_t read_count) {
-||||||| 3101ec1
-Block& BlockTable::create_block(uint64_t offset, BlockList& free_blocks) {
-=======
-Block& BlockTable::create_block(uint64_t offset, BlockList& free_blocks) {
   HANDOFF_CHECK(!free_blocks.empty(), "no block was reserved: offset={}", offset);
->>>>>>> f59c5a9
   Block& block = free_blocks.back();
   free_blocks.pop_back();
   block = Block{.data = block.data, .offset = offset};

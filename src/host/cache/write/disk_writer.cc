@@ -24,18 +24,11 @@ DiskWriter::DiskWriter(CacheShard& shard, replication::VolumeStore& store, const
       throttle_(dirty_blocks, limiter_, writeback) {}
 
 Task<Result<>> DiskWriter::write(uint64_t offset, Buffer data, bool force_unit_access) {
+  const TimePoint arrival_time = get_time();
   // Held only by a write that has to wait.
   Semaphore::Permit permit;
   if (admission_mutex_.get_available_count() == 0) {
     permit = co_await admission_mutex_.acquire();
-<<<<<<< released
-    CO_RETURN_IF_ERROR(co_await wait_for_admission(offset));
-    now = get_time();
-||||||| 3101ec1
-    co_await wait_until([this] { return limiter_.get_admission_time(); });
-    now = get_time();
-=======
->>>>>>> f59c5a9
   }
   CO_RETURN_IF_ERROR(writeback_.get_status());
 
@@ -46,26 +39,10 @@ Task<Result<>> DiskWriter::write(uint64_t offset, Buffer data, bool force_unit_a
       if (!permit) {
         permit = co_await admission_mutex_.acquire();
       }
-<<<<<<< released
       CO_ASSIGN_OR_RETURN(part, co_await wait_for_blocks(remaining));
-      now = get_time();
-||||||| 3101ec1
-      CO_RETURN_IF_ERROR(co_await wait_for_blocks(part));
-      now = get_time();
-=======
-      CO_RETURN_IF_ERROR(co_await wait_for_blocks(part));
->>>>>>> f59c5a9
     }
-<<<<<<< released
     remaining = make_range(part->end(), remaining.end());
     const Backlog growth = writeback_.write_range(*part, data.data() + (part->offset - offset));
-    limiter_.charge_blocks(growth.block_count);
-||||||| 3101ec1
-    const Backlog growth = writeback_.write_range(part, data.data() + (part.offset - offset));
-    limiter_.charge_blocks(growth.block_count);
-=======
-    const Backlog growth = writeback_.write_range(part, data.data() + (part.offset - offset));
->>>>>>> f59c5a9
     added_block_count += growth.block_count;
     dirty_rate_.record(growth.byte_count, get_time());
   }
@@ -75,69 +52,16 @@ Task<Result<>> DiskWriter::write(uint64_t offset, Buffer data, bool force_unit_a
     CO_RETURN_IF_ERROR(co_await writeback_.flush_range({offset, data.size()}));
   }
   if (throttle_.is_active()) {
-<<<<<<< released
     const Duration duration = get_time() - arrival_time;
-    permit = co_await reply_mutex_.acquire();
-    co_await wait_until([&] { return throttle_.get_reply_time(arrival_time); });
-    throttle_.record_reply(added_block_count);
-    if (writeback_.has_rate_limit()) {
+    co_await throttle_.wait_for_reply_time(added_block_count);
+    if (writeback_.has_bandwidth_limit()) {
       ++limited_write_totals_.count;
       limited_write_totals_.byte_count += data.size();
       limited_write_totals_.duration += duration;
     }
-||||||| 3101ec1
-    permit = co_await reply_mutex_.acquire();
-    co_await wait_until([&] { return throttle_.get_reply_time(arrival_time); });
-    throttle_.record_reply(added_block_count);
-=======
-    co_await throttle_.wait_for_reply_time(added_block_count);
->>>>>>> f59c5a9
     co_return writeback_.get_status();
   }
   co_return {};
-}
-
-<<<<<<< released
-// Calls get_deadline again after each commit. Also returns once writeback has failed.
-Task<> DiskWriter::wait_until(std::function<TimePoint()> get_deadline) {
-  while (writeback_.get_status() && get_deadline() > get_time()) {
-    co_await writeback_.get_progress_condition().wait_until(get_deadline());
-  }
-}
-
-// The pacing follows the measured rate, which is almost 0 after a stall, and only a commit corrects it.
-Task<Result<>> DiskWriter::wait_for_admission(uint64_t offset) {
-  while (true) {
-    const TimePoint probe_time = get_time() + kSpaceProbeInterval;
-    co_await wait_until([&] { return std::min(limiter_.get_admission_time(), probe_time); });
-    if (!writeback_.get_status() || limiter_.get_admission_time() <= get_time()) {
-      co_return {};
-    }
-    CO_RETURN_IF_ERROR(co_await probe_free_space(offset));
-  }
-||||||| 3101ec1
-// Calls get_deadline again after each commit. Also returns once writeback has failed.
-Task<> DiskWriter::wait_until(std::function<TimePoint()> get_deadline) {
-  while (writeback_.get_status() && get_deadline() > get_time()) {
-    co_await writeback_.get_progress_condition().wait_until(get_deadline());
-  }
-}
-
-bool DiskWriter::try_reserve_blocks(ByteRange range) {
-  const size_t block_count = count_blocks(range);
-  return limiter_.has_dirty_capacity(block_count) && shard_.reserve_blocks(block_count).size() >= block_count;
-=======
-bool DiskWriter::try_reserve_blocks(ByteRange range) {
-  const size_t block_count = count_blocks(range);
-  return limiter_.has_dirty_capacity(block_count) && shard_.reserve_blocks(block_count).size() >= block_count;
->>>>>>> f59c5a9
-}
-
-// Reports a full pool even if the dirty data that blocks a write belongs to other disks or logs.
-Task<Result<>> DiskWriter::probe_free_space(uint64_t offset) {
-  const size_t log_index = store_.get_geometry().get_log_index(offset);
-  CO_RETURN_IF_ERROR(co_await store_.acquire_credit(log_index, kSectorSize, 1, wire::TRAFFIC_CLASS_GUEST));
-  co_return co_await writeback_.check_free_space();
 }
 
 std::optional<ByteRange> DiskWriter::try_reserve_blocks(ByteRange range) {
@@ -159,40 +83,20 @@ Task<Result<ByteRange>> DiskWriter::wait_for_blocks(ByteRange range) {
     co_await writeback_.get_progress_condition().wait_until(get_time() + kCapacityPollInterval);
     CO_RETURN_IF_ERROR(writeback_.get_status());
     if (get_time() >= probe_time) {
-<<<<<<< released
-      CO_RETURN_IF_ERROR(co_await probe_free_space(range.offset));
-||||||| 3101ec1
-      // Reports a full pool even if the dirty data that blocks this write belongs to other disks or logs.
-      const size_t log_index = store_.get_geometry().get_log_index(range.offset);
-      CO_RETURN_IF_ERROR(
-          co_await store_.acquire_credit(log_index, kSectorSize, 1, wire::TRAFFIC_CLASS_GUEST));
-      CO_RETURN_IF_ERROR(co_await writeback_.check_free_space());
-=======
       // Reports a full pool even if the dirty data that blocks this write belongs to other disks or logs.
       const size_t log_index = store_.get_geometry().get_log_index(range.offset);
       CO_RETURN_IF_ERROR(co_await store_.check_free_space(log_index));
       CO_RETURN_IF_ERROR(co_await writeback_.check_free_space());
->>>>>>> f59c5a9
       probe_time = get_time() + kSpaceProbeInterval;
     }
   }
 }
 
-<<<<<<< released
-void DiskWriter::start_convergence(std::shared_ptr<TokenBucket> rate_limit) {
-  writeback_.start_draining(std::move(rate_limit));
-  throttle_.start_convergence();
-||||||| 3101ec1
-void DiskWriter::start_convergence(uint64_t max_bytes_per_second) {
-  writeback_.start_draining(max_bytes_per_second);
-  throttle_.start_convergence();
-=======
 void DiskWriter::start_convergence(std::shared_ptr<BandwidthLimiter> limiter) {
   resume_convergence(limiter);
   queue_entry_.emplace(shard_.get_convergence_queue());
   convergence_task_.cancel_all();
   convergence_task_.spawn(schedule_convergence(std::move(limiter)));
->>>>>>> f59c5a9
 }
 
 void DiskWriter::stop_convergence() {
@@ -236,26 +140,13 @@ void DiskWriter::suspend_convergence() {
   throttle_.stop_convergence();
 }
 
-void DiskWriter::set_throttle_suspended(bool is_suspended) {
-  throttle_.set_suspended(is_suspended);
-  writeback_.get_progress_condition().notify_all();
-}
-
 WritebackStatus DiskWriter::get_writeback_status() const {
   const Backlog backlog = dirty_blocks_.get_backlog();
   const WritebackMeter& meter = writeback_.get_meter();
-<<<<<<< released
   const Duration latency = writeback_.estimate_latency();
   Duration transfer_duration{};
-  const int64_t excess_block_count = backlog.block_count - ConvergenceThrottle::kMinTargetBlockCount;
-||||||| 3101ec1
-  Duration flush_duration = writeback_.estimate_latency();
-  const int64_t excess_block_count = backlog.block_count - ConvergenceThrottle::kMinTargetBlockCount;
-=======
-  Duration flush_duration = writeback_.estimate_latency();
   // The latency includes one transfer.
   const int64_t excess_block_count = backlog.block_count - int64_t{flow::kMinTransferSize / kBlockSize};
->>>>>>> f59c5a9
   if (const double rate = meter.burst.get_blocks_per_second(); rate > 0 && excess_block_count > 0) {
     transfer_duration = compute_duration(excess_block_count, rate);
   }
@@ -265,16 +156,10 @@ WritebackStatus DiskWriter::get_writeback_status() const {
       .dirty_bytes_per_second = dirty_rate_.get_rate(get_time()),
       .committed_bytes = meter.committed_bytes,
       .writeback_bytes_per_second = meter.sustained.get_bytes_per_second(),
-<<<<<<< released
-      .flush_bytes_per_second = writeback_.estimate_flush_rate(),
+      .flush_bytes_per_second = meter.estimate_flush_rate(),
       .estimated_flush_duration = latency + transfer_duration,
       .queueing_duration = std::max<Duration>(transfer_duration - latency, 0s),
-||||||| 3101ec1
-      .estimated_flush_duration = flush_duration,
-=======
-      .estimated_flush_duration = flush_duration,
       .held_reply_duration = throttle_.get_held_reply_duration(),
->>>>>>> f59c5a9
       .is_converged = throttle_.is_converged(),
       .is_queued = queue_entry_ && !queue_entry_->is_active(),
   };

@@ -14,42 +14,19 @@ class DiskWriter {
 
   // See CachedDisk.
   Task<Result<>> write(uint64_t offset, Buffer data, bool force_unit_access);
-<<<<<<< released
-  void start_convergence(std::shared_ptr<TokenBucket> rate_limit);
-||||||| 3101ec1
-  void start_convergence(uint64_t max_bytes_per_second);
-=======
   void start_convergence(std::shared_ptr<BandwidthLimiter> limiter);
->>>>>>> f59c5a9
   void stop_convergence();
-<<<<<<< released
-  void set_throttle_suspended(bool is_suspended);
-||||||| 3101ec1
-=======
   void release_held_replies() { throttle_.release_held_replies(); }
->>>>>>> f59c5a9
   WritebackStatus get_writeback_status() const;
   const LimitedWriteTotals& get_limited_write_totals() const { return limited_write_totals_; }
 
  private:
-<<<<<<< released
-  Task<> wait_until(std::function<TimePoint()> get_deadline);
   // Both return the prefix of `range` for which they have reserved blocks.
-  Task<Result<>> wait_for_admission(uint64_t offset);
-  Task<Result<>> probe_free_space(uint64_t offset);
   std::optional<ByteRange> try_reserve_blocks(ByteRange range);
   Task<Result<ByteRange>> wait_for_blocks(ByteRange range);
-||||||| 3101ec1
-  Task<> wait_until(std::function<TimePoint()> get_deadline);
-  bool try_reserve_blocks(ByteRange range);
-  Task<Result<>> wait_for_blocks(ByteRange range);
-=======
-  bool try_reserve_blocks(ByteRange range);
-  Task<Result<>> wait_for_blocks(ByteRange range);
   void resume_convergence(std::shared_ptr<BandwidthLimiter> limiter);
   void suspend_convergence();
   Task<> schedule_convergence(std::shared_ptr<BandwidthLimiter> limiter);
->>>>>>> f59c5a9
 
   CacheShard& shard_;
   replication::VolumeStore& store_;

@@ -13,28 +13,11 @@ constexpr double kStarvedRateFactor = 3.0 / 4;
 
 }  // namespace
 
-<<<<<<< released
-void ConvergenceThrottle::start_convergence() {
-  if (!std::exchange(is_active_, true)) {
-    const TimePoint now = get_time();
-    is_suspended_ = false;
-    max_delay_ = kInitialMaxDelay;
-    start_interval(now);
-    pacer_.start_write(TimePoint::min(), now, max_delay_);
-||||||| 3101ec1
-void ConvergenceThrottle::start_convergence() {
-  if (!std::exchange(is_active_, true)) {
-    const TimePoint now = get_time();
-    max_delay_ = kInitialMaxDelay;
-    start_interval(now);
-    pacer_.start_write(TimePoint::min(), now, max_delay_);
-=======
 void WriteThrottle::start_convergence() {
   if (!std::exchange(is_converging_, true)) {
     progress_block_count_ = dirty_blocks_.get_backlog().block_count;
     progress_time_ = get_time();
     omitted_delay_ = 0s;
->>>>>>> f59c5a9
   }
 }
 
@@ -49,130 +32,21 @@ bool WriteThrottle::is_converged() const {
   return dirty_blocks_.get_backlog().block_count <= get_target_block_count() + charged_block_count_;
 }
 
-<<<<<<< released
-TimePoint ConvergenceThrottle::get_reply_time(TimePoint arrival_time) const {
-  return is_active_ && !is_suspended_ ? std::min(get_paced_time(), arrival_time + max_delay_)
-                                      : TimePoint::min();
-||||||| 3101ec1
-TimePoint ConvergenceThrottle::get_reply_time(TimePoint arrival_time) const {
-  return is_active_ ? std::min(get_paced_time(), arrival_time + max_delay_) : TimePoint::min();
-=======
 // What is in flight when writeback runs at its rate, or one transfer.
 double WriteThrottle::get_target_block_count() const {
   const Duration latency = writeback_.get_meter().min_latency.value_or(0s) + flow::kTargetDelay;
   constexpr uint64_t kTransferBlockCount = flow::kMinTransferSize / kBlockSize;
   return std::max<double>(get_writeback_rate() * to_seconds(latency), kTransferBlockCount);
->>>>>>> f59c5a9
 }
 
-<<<<<<< released
-void ConvergenceThrottle::record_reply(int64_t block_count) {
-  const TimePoint now = get_time();
-  const TimePoint paced_time = get_paced_time();
-  // A reply that precedes its paced time has waited for at least max_delay_, here or at a dirty limit.
-  unpaced_block_count_ += paced_time > now ? pacer_.get_charged_block_count() : 0;
-  added_block_count_ += pacer_.get_charged_block_count();
-  evaluate_progress(now);
-  pacer_.start_write(
-      paced_time, now,
-      compute_duration(kBurstBlockCount, pacer_.get_blocks_per_second() * kRateFactorAboveTarget));
-  pacer_.charge_blocks(block_count);
-}
-
-double ConvergenceThrottle::get_target_block_count() const {
-  // Data that is in flight for the unloaded commit latency does not lengthen the final flush.
-  const Duration duration =
-      kTargetFlushDuration + std::min(meter_.min_latency.value_or(0s), kMaxLatencyAllowance);
-  return std::max<double>(meter_.sustained.get_blocks_per_second() * to_seconds(duration),
-                          kMinTargetBlockCount);
-}
-
-// Replies are paced below the target too, because a burst of them would bring a burst of new writes.
-TimePoint ConvergenceThrottle::get_paced_time() const {
-  const double usage = dirty_blocks_.get_backlog().block_count / get_target_block_count();
-  return pacer_.get_paced_time(
-      WritePacer::compute_rate_factor(usage, kPacingThreshold, kRateFactorAboveTarget));
-}
-
-// A guest whose outstanding writes exceed what storage accepts in max_delay_ cannot converge at that delay.
-void ConvergenceThrottle::evaluate_progress(TimePoint now) {
-  const Duration elapsed = now - interval_start_time_;
-  if (!is_converged()) {
-    if (elapsed < kProgressInterval) {
-      return;
-    }
-    const double min_progress =
-        meter_.sustained.get_blocks_per_second() * to_seconds(elapsed) * kMinProgressFactor;
-    // Unless the limit lets many blocks escape the pacing, storage is the cause, and a longer delay would not
-    // help.
-    if (initial_block_count_ - dirty_blocks_.get_backlog().block_count < min_progress &&
-        unpaced_block_count_ > added_block_count_ / 4) {
-      max_delay_ = std::min(max_delay_ * 2, kHighestMaxDelay);
-    }
-||||||| 3101ec1
-void ConvergenceThrottle::record_reply(int64_t block_count) {
-  const TimePoint now = get_time();
-  const TimePoint paced_time = get_paced_time();
-  // A reply that precedes its paced time has waited for max_delay_.
-  capped_delay_sum_ += paced_time > now ? max_delay_ : 0s;
-  evaluate_progress(now);
-  pacer_.start_write(
-      paced_time, now,
-      compute_duration(kBurstBlockCount, pacer_.get_blocks_per_second() * kRateFactorAboveTarget));
-  pacer_.charge_blocks(block_count);
-}
-
-double ConvergenceThrottle::get_target_block_count() const {
-  // Data that is in flight for the unloaded commit latency does not lengthen the final flush.
-  const Duration duration =
-      kTargetFlushDuration + std::min(meter_.min_latency.value_or(0s), kMaxLatencyAllowance);
-  return std::max<double>(meter_.sustained.get_blocks_per_second() * to_seconds(duration),
-                          kMinTargetBlockCount);
-}
-
-// Replies are paced below the target too, because a burst of them would bring a burst of new writes.
-TimePoint ConvergenceThrottle::get_paced_time() const {
-  const double usage = dirty_blocks_.get_backlog().block_count / get_target_block_count();
-  return pacer_.get_paced_time(
-      WritePacer::compute_rate_factor(usage, kPacingThreshold, kRateFactorAboveTarget));
-}
-
-// A guest whose outstanding writes exceed what storage accepts in max_delay_ cannot converge at that delay.
-void ConvergenceThrottle::evaluate_progress(TimePoint now) {
-  const Duration elapsed = now - interval_start_time_;
-  if (!is_converged()) {
-    if (elapsed < kProgressInterval) {
-      return;
-    }
-    const double min_progress =
-        meter_.sustained.get_blocks_per_second() * to_seconds(elapsed) * kMinProgressFactor;
-    // Unless the limit applies most of the time, storage is the cause, and a longer delay would not help.
-    if (initial_block_count_ - dirty_blocks_.get_backlog().block_count < min_progress &&
-        capped_delay_sum_ >= elapsed * 3 / 4) {
-      max_delay_ = std::min(max_delay_ * 2, kHighestMaxDelay);
-    }
-=======
 // Rises from 0 to 1 over the last quarter of a dirty limit, or over the second half of the target.
 double WriteThrottle::get_pressure() const {
   if (is_converging_) {
     return 2 * dirty_blocks_.get_backlog().block_count / get_target_block_count() - 1;
->>>>>>> f59c5a9
   }
   return get_writeback_rate() > 0 ? 4 * limiter_.get_usage() - 3 : 0;
 }
 
-<<<<<<< released
-void ConvergenceThrottle::start_interval(TimePoint now) {
-  interval_start_time_ = now;
-  initial_block_count_ = dirty_blocks_.get_backlog().block_count;
-  added_block_count_ = 0;
-  unpaced_block_count_ = 0;
-||||||| 3101ec1
-void ConvergenceThrottle::start_interval(TimePoint now) {
-  interval_start_time_ = now;
-  initial_block_count_ = dirty_blocks_.get_backlog().block_count;
-  capped_delay_sum_ = 0s;
-=======
 void WriteThrottle::record_progress(TimePoint now) {
   const int64_t block_count = dirty_blocks_.get_backlog().block_count;
   if (is_converged() || block_count <= kStarvedRateFactor * progress_block_count_) {
@@ -242,7 +116,6 @@ Task<> WriteThrottle::wait_for_reply_time(int64_t block_count) {
   charged_block_count_ = block_count;
   hold_start_time_ = now;
   record_progress(now);
->>>>>>> f59c5a9
 }
 
 }  // namespace handoff::cache

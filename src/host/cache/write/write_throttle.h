@@ -16,17 +16,7 @@ class WriteThrottle {
 
   // While converging, the backlog is reduced to what a short final flush writes.
   void start_convergence();
-<<<<<<< released
-  void stop_convergence() { is_active_ = false; }
-  // While it is suspended, no reply is delayed.
-  void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
-  bool is_active() const { return is_active_; }
-||||||| 3101ec1
-  void stop_convergence() { is_active_ = false; }
-  bool is_active() const { return is_active_; }
-=======
   void stop_convergence();
->>>>>>> f59c5a9
   bool is_converged() const;
   // Whether kMaxReplyInterval has persistently let the guest write faster than convergence permits.
   bool is_outrun() const { return omitted_delay_ > flow::kFlowIdleTimeout; }
@@ -50,30 +40,6 @@ class WriteThrottle {
   TimePoint get_reply_time() const;
 
   const DirtyBlocks& dirty_blocks_;
-<<<<<<< released
-  const WritebackMeter& meter_;
-  WritePacer pacer_;
-  bool is_active_ = false;
-  bool is_suspended_ = false;
-  // Limits the delay of each reply.
-  Duration max_delay_{};
-  // These describe the interval over which progress is being evaluated.
-  TimePoint interval_start_time_;
-  int64_t initial_block_count_ = 0;
-  int64_t added_block_count_ = 0;
-  // Those of them after which max_delay_ let the next reply precede its paced time.
-  int64_t unpaced_block_count_ = 0;
-||||||| 3101ec1
-  const WritebackMeter& meter_;
-  WritePacer pacer_;
-  bool is_active_ = false;
-  // Limits the delay of each reply.
-  Duration max_delay_{};
-  // These describe the interval over which progress is being evaluated.
-  TimePoint interval_start_time_;
-  int64_t initial_block_count_ = 0;
-  Duration capped_delay_sum_{};
-=======
   const DirtyLimiter& limiter_;
   Writeback& writeback_;
   bool is_converging_ = false;
@@ -92,7 +58,6 @@ class WriteThrottle {
   TimePoint progress_time_;
   // Replies may be further apart than kMaxReplyInterval, because convergence made no progress with it.
   bool is_starved_ = false;
->>>>>>> f59c5a9
 };
 
 }  // namespace handoff::cache

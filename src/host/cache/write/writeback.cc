@@ -14,30 +14,8 @@ namespace {
 // A block has at most four runs of dirty sectors.
 constexpr size_t kMaxRecordBlockCount = wire::kMaxRecordExtentCount / 4;
 
-<<<<<<< released
-// Bulk records and their window follow the measured rate, because a flush waits for the records before it.
-constexpr Duration kBulkRecordDuration = 10ms;
-constexpr uint64_t kMinBulkRecordSize = 128 * kKiB;
-constexpr Duration kBulkWindowDuration = 50ms;
-constexpr uint64_t kMinBulkWindowSize = 1 * kMiB;
-// For each log. Flushes may use twice as much, so that background writeback cannot block them.
-constexpr uint64_t kMaxBulkWindowSize = 8 * kMiB;
-constexpr size_t kMaxBulkWindowRecordCount = 32;
-// For discards behind refused data. With their copies, they stay below the tail limit of storage.
-constexpr size_t kMaxDiscardWindowRecordCount = 16384;
-||||||| 3101ec1
-// Bulk records and their window follow the measured rate, because a flush waits for the records before it.
-constexpr Duration kBulkRecordDuration = 10ms;
-constexpr uint64_t kMinBulkRecordSize = 128 * kKiB;
-constexpr Duration kBulkWindowDuration = 50ms;
-constexpr uint64_t kMinBulkWindowSize = 1 * kMiB;
-// For each log. Flushes may use twice as much, so that background writeback cannot block them.
-constexpr uint64_t kMaxBulkWindowSize = 8 * kMiB;
-constexpr size_t kMaxBulkWindowRecordCount = 32;
-=======
 // How often a full server is asked again.
 constexpr Duration kSpaceCheckInterval = 500ms;
->>>>>>> f59c5a9
 
 uint64_t get_bandwidth_limit(const BandwidthLimiter* limiter) {
   return limiter == nullptr ? 0 : limiter->get_bytes_per_second();
@@ -65,27 +43,13 @@ Backlog Writeback::write_range(ByteRange range, const std::byte* data) {
   return growth;
 }
 
-<<<<<<< released
-void Writeback::start_draining(std::shared_ptr<TokenBucket> rate_limit) {
-||||||| 3101ec1
-void Writeback::start_draining(uint64_t max_bytes_per_second) {
-=======
 void Writeback::start_draining(std::shared_ptr<BandwidthLimiter> limiter) {
->>>>>>> f59c5a9
   stop_draining();
   is_draining_ = true;
   meter_.min_latency.reset();
-<<<<<<< released
-  rate_limit_ = std::move(rate_limit);
-  peak_bytes_per_second_ = 0;
-  update_peak_rate();
-||||||| 3101ec1
-  if (max_bytes_per_second > 0) {
-    rate_limit_.emplace(max_bytes_per_second, max_bytes_per_second * to_seconds(kBulkRecordDuration));
-  }
-=======
   drain_limiter_ = std::move(limiter);
->>>>>>> f59c5a9
+  meter_.reset_peak_rate();
+  update_peak_rate();
 }
 
 void Writeback::stop_draining() {
@@ -156,30 +120,16 @@ Task<> Writeback::wait_for_drain_limiter(uint64_t byte_count) {
   }
 }
 
-<<<<<<< released
+bool Writeback::has_bandwidth_limit() const { return get_bandwidth_limit(drain_limiter_.get()) != 0; }
+
 void Writeback::update_peak_rate() {
-  if (rate_limit_ && meter_.burst.get_bytes_per_second() > peak_bytes_per_second_) {
-    peak_bytes_per_second_ = meter_.burst.get_bytes_per_second();
-    peak_latency_ = meter_.smoothed_latency;
+  if (has_bandwidth_limit()) {
+    meter_.update_peak_rate();
   }
 }
 
-// A rate limit keeps the records few and small, so only the peak shows what storage can take. A higher
-// latency shows that storage has become slower since.
-double Writeback::estimate_flush_rate() const {
-  const double factor = meter_.smoothed_latency > peak_latency_
-                            ? to_seconds(peak_latency_) / to_seconds(meter_.smoothed_latency)
-                            : 1;
-  return std::max(meter_.sustained.get_bytes_per_second(), peak_bytes_per_second_ * factor);
-}
-
-Backlog Writeback::plan_record(size_t log_index, wire::TrafficClass traffic_class) const {
-||||||| 3101ec1
-Backlog Writeback::plan_record(size_t log_index, wire::TrafficClass traffic_class) const {
-=======
 Backlog Writeback::plan_record(size_t log_index, wire::TrafficClass traffic_class,
                                const BandwidthLimiter* limiter) const {
->>>>>>> f59c5a9
   const QueueStatus queue = dirty_blocks_.get_queue_status(log_index);
   uint64_t max_size = store_.get_record_size(log_index, traffic_class);
   if (const uint64_t limit = get_bandwidth_limit(limiter); limit != 0) {
@@ -194,23 +144,6 @@ Backlog Writeback::plan_record(size_t log_index, wire::TrafficClass traffic_clas
 }
 
 Task<Result<>> Writeback::prepare_append(size_t log_index, Backlog amount, wire::TrafficClass traffic_class) {
-<<<<<<< released
-  // A discard must reach the log even if full servers refuse a whole window of data, to free their space.
-  const auto can_exceed_window = [&] {
-    return amount.byte_count == 0 && !last_data_credit_ && has_overdue_data(log_index) &&
-           logs_[log_index].in_flight.size() < kMaxDiscardWindowRecordCount;
-  };
-  while (status_ && !has_window_capacity(log_index, traffic_class) && !can_exceed_window()) {
-    if (const Result<> progress = co_await wait_for_progress(log_index); !progress && !can_exceed_window()) {
-      co_return progress;
-    }
-  }
-||||||| 3101ec1
-  while (status_ && !has_window_capacity(log_index, traffic_class)) {
-    CO_RETURN_IF_ERROR(co_await wait_for_progress(log_index));
-  }
-=======
->>>>>>> f59c5a9
   CO_RETURN_IF_ERROR(status_);
   const Result<> capacity = co_await store_.wait_for_capacity(log_index, amount.byte_count, traffic_class);
   if (amount.byte_count > 0) {
@@ -316,15 +249,9 @@ Task<> Writeback::process_commits(size_t log_index) {
     }
     if (!record.data.empty()) {
       log.in_flight_bytes -= record.data.size();
-<<<<<<< released
-      meter_.commit_record({std::ssize(record.blocks), std::ssize(record.data)}, get_time() - append_time);
-      update_peak_rate();
-||||||| 3101ec1
-      meter_.commit_record({std::ssize(record.blocks), std::ssize(record.data)}, get_time() - append_time);
-=======
       meter_.commit_record({std::ssize(record.blocks), std::ssize(record.data)}, get_time() - append_time,
                            is_flush);
->>>>>>> f59c5a9
+      update_peak_rate();
     }
     if (commit_listener_) {
       commit_listener_(record);

@@ -25,34 +25,16 @@ class Writeback {
   // Appends the zero extents before it returns, which orders them against earlier and later writes.
   Task<Result<>> write_zeroes(ByteRange range, bool force_unit_access);
 
-<<<<<<< released
-  // Writes back regardless of age and limits, with a token of rate_limit for each byte unless it is null.
-  void start_draining(std::shared_ptr<TokenBucket> rate_limit);
-||||||| 3101ec1
-  // Writes back regardless of age and limits, at most max_bytes_per_second (0 is unlimited).
-  void start_draining(uint64_t max_bytes_per_second);
-=======
   // Writes back regardless of age and dirty limits. The records wait for `limiter`, which may be null.
   void start_draining(std::shared_ptr<BandwidthLimiter> limiter);
->>>>>>> f59c5a9
   void stop_draining();
   // While it is set, background writeback does not yield to urgent transfers. stop_draining clears it.
   void set_reply_awaits_commit(bool awaits_commit) { reply_awaits_commit_ = awaits_commit; }
 
   const WritebackMeter& get_meter() const { return meter_; }
-<<<<<<< released
-  bool has_rate_limit() const { return rate_limit_ != nullptr; }
-  // In bytes per second, for a flush, which takes no tokens.
-  double estimate_flush_rate() const;
-  // The commit latency that a flush would see: 0 if nothing is uncommitted. It includes the age of the
-  // records in flight, so it rises while storage does not answer.
-||||||| 3101ec1
-  // The commit latency that a flush would see: 0 if nothing is uncommitted. It includes the age of the
-  // records in flight, so it rises while storage does not answer.
-=======
+  bool has_bandwidth_limit() const;
   // The commit latency that a flush would see: 0 if nothing is uncommitted. It rises while storage does not
   // answer.
->>>>>>> f59c5a9
   Duration estimate_latency() const;
   // An error once an append has failed.
   const Result<>& get_status() const { return status_; }
@@ -86,20 +68,10 @@ class Writeback {
   bool is_urgent() const;
   bool should_yield_link() const;
   TimePoint get_background_start_time(size_t log_index) const;
-<<<<<<< released
-  Task<> wait_for_rate_limit(uint64_t byte_count);
-  void update_peak_rate();
-  Backlog plan_record(size_t log_index, wire::TrafficClass traffic_class) const;
-  bool has_window_capacity(size_t log_index, wire::TrafficClass traffic_class) const;
-||||||| 3101ec1
-  Task<> wait_for_rate_limit(uint64_t byte_count);
-  Backlog plan_record(size_t log_index, wire::TrafficClass traffic_class) const;
-  bool has_window_capacity(size_t log_index, wire::TrafficClass traffic_class) const;
-=======
   Task<> wait_for_drain_limiter(uint64_t byte_count);
+  void update_peak_rate();
   Backlog plan_record(size_t log_index, wire::TrafficClass traffic_class,
                       const BandwidthLimiter* limiter) const;
->>>>>>> f59c5a9
   Task<Result<>> prepare_append(size_t log_index, Backlog amount, wire::TrafficClass traffic_class);
   Task<Result<>> wait_for_progress(size_t log_index);
   bool has_overdue_data(size_t log_index) const;
@@ -123,17 +95,8 @@ class Writeback {
   Result<> status_;
   Result<> last_space_check_;
   bool is_draining_ = false;
-<<<<<<< released
-  std::shared_ptr<TokenBucket> rate_limit_;
-  // The highest burst rate of the latest draining if that had a rate limit, and the latency at that time.
-  double peak_bytes_per_second_ = 0;
-  Duration peak_latency_{};
-||||||| 3101ec1
-  std::optional<TokenBucket> rate_limit_;
-=======
   bool reply_awaits_commit_ = false;
   std::shared_ptr<BandwidthLimiter> drain_limiter_;
->>>>>>> f59c5a9
   std::function<void(const WritebackRecord&)> commit_listener_;
   Condition progressed_;
   // Notified when get_background_start_time may have decreased.

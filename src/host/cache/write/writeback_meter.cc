@@ -6,6 +6,7 @@ namespace handoff::cache {
 namespace {
 
 constexpr Duration kTimeConstant = 250ms;
+constexpr int kLatencySmoothingDivisor = 4;
 
 }  // namespace
 
@@ -41,27 +42,40 @@ Duration compute_duration(double amount, double rate_per_second) {
 
 void WritebackMeter::begin_record(bool is_flush) {
   sustained.begin_operation();
+  in_flight.begin_operation();
   if (is_flush) {
     burst.begin_operation();
   }
 }
 
 void WritebackMeter::commit_record(Backlog amount, Duration latency, bool is_flush) {
-  sustained.end_operation();
-  sustained.record_completion(amount);
+  for (ThroughputMeter* meter : {&sustained, &in_flight}) {
+    meter->end_operation();
+    meter->record_completion(amount);
+  }
   if (is_flush) {
     burst.end_operation();
     burst.record_completion(amount);
   }
-<<<<<<< released
+  last_commit_time = get_time();
   committed_bytes += amount.byte_count;
   smoothed_latency += (latency - smoothed_latency) / (smoothed_latency == 0s ? 1 : kLatencySmoothingDivisor);
-||||||| 3101ec1
-  smoothed_latency += (latency - smoothed_latency) / (smoothed_latency == 0s ? 1 : kLatencySmoothingDivisor);
-=======
-  last_commit_time = get_time();
->>>>>>> f59c5a9
   min_latency = std::min(latency, min_latency.value_or(latency));
+}
+
+void WritebackMeter::update_peak_rate() {
+  if (in_flight.get_bytes_per_second() > peak_bytes_per_second) {
+    peak_bytes_per_second = in_flight.get_bytes_per_second();
+    peak_latency = smoothed_latency;
+  }
+}
+
+// A bandwidth limit keeps the records few and small, so only the peak shows the throughput of storage. A
+// higher latency shows that storage has become slower since.
+double WritebackMeter::estimate_flush_rate() const {
+  const double factor =
+      smoothed_latency > peak_latency ? to_seconds(peak_latency) / to_seconds(smoothed_latency) : 1;
+  return std::max(sustained.get_bytes_per_second(), peak_bytes_per_second * factor);
 }
 
 }  // namespace handoff::cache

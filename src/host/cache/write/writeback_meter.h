@@ -40,15 +40,21 @@ struct WritebackMeter {
   ThroughputMeter burst;
   // From append to commit.
   std::optional<Duration> min_latency;
-<<<<<<< released
-  uint64_t committed_bytes = 0;
-||||||| 3101ec1
-=======
   TimePoint last_commit_time;
->>>>>>> f59c5a9
+  uint64_t committed_bytes = 0;
+  // Covers all records in flight, without the waits for capacity or a bandwidth limit.
+  ThroughputMeter in_flight;
+  Duration smoothed_latency{};
+  // The highest rate of in_flight at a call of update_peak_rate, and smoothed_latency at that time.
+  double peak_bytes_per_second = 0;
+  Duration peak_latency{};
 
   void begin_record(bool is_flush);
   void commit_record(Backlog amount, Duration latency, bool is_flush);
+  void reset_peak_rate() { peak_bytes_per_second = 0; }
+  void update_peak_rate();
+  // In bytes per second, for a flush, to which no bandwidth limit applies.
+  double estimate_flush_rate() const;
 };
 
 }  // namespace handoff::cache
