@@ -172,13 +172,10 @@ Controller::Controller(Runtime& runtime, MetadataStore& store, ControllerOptions
       wire::kRequestExternalMigration,
       [this](rpc::Call<wire::ExternalMigrationRequest> call) -> Task<Result<MigrationReply>> {
         CO_RETURN_IF_ERROR(check_reporter(call.peer, call.message.destination_host()));
-        if (!is_serving_) {
-          co_return make_standby_error();
-        }
-        CO_ASSIGN_OR_RETURN(auto status,
-                            co_await run_in_term([request = std::move(call.message)](LeadershipTerm& term) {
-                              return term.migrations.request_external_migration(request);
-                            }));
+        CO_ASSIGN_OR_RETURN(auto status, co_await run_in_term(
+                                             [this, request = std::move(call.message)](LeadershipTerm& term) {
+                                               return handle_external_migration(term, request);
+                                             }));
         co_return MigrationReply{std::move(status)};
       });
   using StorageReply = rpc::Reply<wire::StorageReportResponse>;
@@ -246,6 +243,18 @@ Task<Result<>> Controller::check_access(LeadershipTerm& term, Access access) con
                          term.inventory.check_writable().error().message);
   }
   co_return {};
+}
+
+// A request without migration_id starts a migration. The others ask for its status.
+Task<Result<wire::MigrationStatus>> Controller::handle_external_migration(
+    LeadershipTerm& term, wire::ExternalMigrationRequest request) const {
+  const bool is_command = request.migration_id() == 0;
+  CO_RETURN_IF_ERROR(co_await check_access(term, is_command ? Access::kCommand : Access::kQuery));
+  CO_ASSIGN_OR_RETURN(auto status, co_await term.migrations.request_external_migration(std::move(request)));
+  if (is_command) {
+    co_await term.inventory.sync();
+  }
+  co_return std::move(status);
 }
 
 Task<> Controller::campaign_forever(std::string advertised_address) {

@@ -5,6 +5,7 @@
 #include "controller/catalog/catalog.h"
 #include "controller/context/options.h"
 #include "controller/handlers/api_router.h"
+#include "protocol/external_migration.pb.h"
 
 namespace handoff::controller {
 
@@ -35,6 +36,8 @@ class Controller {
   Task<Result<>> lead_until_deposed();
   Task<Result<>> run_term(Catalog& catalog, TimePoint load_start_time);
   Task<Result<>> check_access(LeadershipTerm& term, Access access) const;
+  Task<Result<wire::MigrationStatus>> handle_external_migration(LeadershipTerm& term,
+                                                                wire::ExternalMigrationRequest request) const;
   Task<> serve_after_first_reports();
 
   Runtime& runtime_;

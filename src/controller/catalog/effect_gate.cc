@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "protocol/methods/drain_methods.h"
 #include "protocol/methods/host_methods.h"
 #include "protocol/methods/storage_methods.h"
 
@@ -10,9 +11,9 @@ namespace handoff::controller {
 namespace {
 
 constexpr std::array kReadOnlyMethodIds{
-    wire::kProbe.id,         wire::kRead.id,         wire::kListLogs.id,    wire::kIdentify.id,
-    wire::kGetHostStatus.id, wire::kGetMigration.id, wire::kReadConsole.id, wire::kGetResponseDelay.id,
-    wire::kPingServers.id};
+    wire::kProbe.id,         wire::kRead.id,         wire::kListLogs.id,     wire::kIdentify.id,
+    wire::kGetHostStatus.id, wire::kGetMigration.id, wire::kReadConsole.id,  wire::kGetResponseDelay.id,
+    wire::kPingServers.id,   wire::kMeasureDrain.id, wire::kInspectDomain.id};
 
 }  // namespace
 

@@ -86,8 +86,8 @@ bool is_valid_period(const wire::IoWaitPeriod& period) {
 
 }  // namespace
 
-VmHistory::VmHistory(const TermContext& context, MetadataStore& store)
-    : context_(context), inventory_(context.inventory), events_(context.inventory, store) {
+VmHistory::VmHistory(const TermContext& context)
+    : context_(context), inventory_(context.inventory), events_(context.inventory) {
   inventory_.set_group_observer([this](const Group& group) {
     record_state(group);
     events_.write_events(group.get_id());
@@ -167,13 +167,10 @@ Task<Result<v1::VmHistory>> VmHistory::read_history(v1::VmHistoryRequest request
   }
   CO_ASSIGN_OR_RETURN(const auto group, inventory_.find_vm(request.name()));
   record_state(*group);
-  // Taken before the suspension, so that a migration which ends meanwhile is not omitted.
-  const std::optional<v1::VmEvent> migration =
-      group->migration ? std::optional(make_migration_event(*group->migration)) : std::nullopt;
-  CO_ASSIGN_OR_RETURN(VmEventStore::Events stored, co_await events_.read_events(group->get_id()));
-  if (migration &&
-      std::ranges::count(stored.events, migration->migration_id(), &v1::VmEvent::migration_id) == 0) {
-    stored.events.push_back(*migration);
+  VmEventStore::Events stored = events_.list_events(group->get_id());
+  if (const auto& migration = group->migration;
+      migration && std::ranges::count(stored.events, migration->id(), &v1::VmEvent::migration_id) == 0) {
+    stored.events.push_back(make_migration_event(*migration));
   }
   for (v1::VmEvent* state = nullptr; v1::VmEvent & event : stored.events) {
     if (event.has_io_wait()) {

@@ -25,7 +25,8 @@ class Inventory {
 
   // One for each kind of record.
   static std::vector<std::string> list_key_prefixes();
-  // `records` must not change until it returns.
+  // Erases each unusable HistoryRecord, and fails at any other unusable record. `records` must not change
+  // until it returns.
   Task<Result<>> load_records(const RecordMap& records);
 
   // MetadataWriter describes these. Precondition of the first two: no RecordEditor exists.
@@ -73,10 +74,6 @@ class Inventory {
   v1::Migration& edit_without_saving(const v1::Migration& migration);
   void save_pending_changes(auto& entity) { save_entity(entity); }
 
-  // For the kinds of records that another component loads and owns.
-  void save_external_record(const auto& record) { save_record(record); }
-  void erase_external_record(const auto& record) { erase_record(record); }
-
   // Returns a set to which notify_host_changed adds its argument.
   std::shared_ptr<HostNameSet> watch_hosts();
   // Must follow each change of a host that placement or a drain depends on. An edit calls it.
@@ -111,11 +108,11 @@ class Inventory {
   void erase_drain(DrainId drain_id);
   void erase_rollout(const std::string& name);
   void erase_command(uint64_t command_id);
-  // For audit_events and load_chunks.
-  template <typename Record>
-  void erase_oldest_record(EntityMap<uint64_t, StoredEntity<Record>>& entities) {
-    erase_record(entities.extract(entities.begin()).mapped().record);
+  template <HistoryRecord Record, typename Key>
+  void erase_history_record(EntityMap<Key, StoredEntity<Record>>& entities, Key key) {
+    erase_record(entities.extract(key).mapped().record);
   }
+  void erase_oldest_record(auto& entities) { erase_history_record(entities, entities.begin()->first); }
 
   const stored::Cluster& cluster = cluster_.record;
   // The last cluster ID that a host has reported in this term, or 0.
@@ -137,6 +134,9 @@ class Inventory {
   EntityMap<uint64_t, Command> commands;
   EntityMap<uint64_t, StoredEntity<v1::AuditEvent>> audit_events;
   EntityMap<uint64_t, StoredEntity<stored::LoadChunk>> load_chunks;
+  // VmEventStore changes these two.
+  EntityMap<GroupId, StoredEntity<stored::RecentVmEvents>> recent_vm_events;
+  EntityMap<VmEventChunkId, StoredEntity<stored::VmEventChunk>> vm_event_chunks;
 
   // cluster.cluster_id is not yet durable, so no node may adopt it.
   bool has_unsynced_cluster_id = false;
@@ -184,6 +184,8 @@ class Inventory {
   Result<> insert_record(stored::Command record);
   Result<> insert_record(v1::AuditEvent record);
   Result<> insert_record(stored::LoadChunk record);
+  Result<> insert_record(stored::RecentVmEvents record);
+  Result<> insert_record(stored::VmEventChunk record);
   Result<> check_logs_exist(const stored::Volume& volume) const;
 
   // Sets Group::demand, and the group of each disk.

@@ -1,5 +1,6 @@
 // Builds the inventory and its indexes from stored records.
 
+#include "base/common/log.h"
 #include "controller/state/cordons.h"
 #include "controller/state/inventory.h"
 
@@ -13,10 +14,13 @@ Task<Result<>> Inventory::load_kind(const RecordMap& records) {
        ++entry) {
     const auto& [key, value] = *entry;
     Record record;
-    if (!record.ParseFromString(value) || format_key(record) != key) {
-      co_return make_error(ErrorCode::kCorruption, "malformed record: key={}", key);
-    }
-    if (const Result<> insertion = insert_record(std::move(record)); !insertion) {
+    const bool is_malformed = !record.ParseFromString(value) || format_key(record) != key;
+    const Result<> insertion = is_malformed ? make_error(ErrorCode::kCorruption, "it is malformed")
+                                            : insert_record(std::move(record));
+    if (!insertion && HistoryRecord<Record>) {
+      log_warning("erasing an unusable history record: key={} error={}", key, insertion.error().message);
+      writer_.write({key, std::nullopt});
+    } else if (!insertion) {
       co_return make_error(ErrorCode::kCorruption, "unusable record: key={}: {}", key,
                            insertion.error().message);
     }
@@ -49,7 +53,9 @@ std::vector<Inventory::Kind> Inventory::list_kinds() {
           Kind::create<v1::Rollout>(),
           Kind::create<stored::Command>(),
           Kind::create<v1::AuditEvent>(),
-          Kind::create<stored::LoadChunk>()};
+          Kind::create<stored::LoadChunk>(),
+          Kind::create<stored::RecentVmEvents>(),
+          Kind::create<stored::VmEventChunk>()};
 }
 
 std::vector<std::string> Inventory::list_key_prefixes() {
@@ -230,6 +236,20 @@ Result<> Inventory::insert_record(v1::AuditEvent record) {
 
 Result<> Inventory::insert_record(stored::LoadChunk record) {
   load_chunks[record.id()].record_.Swap(&record);
+  return {};
+}
+
+Result<> Inventory::insert_record(stored::RecentVmEvents record) {
+  recent_vm_events[GroupId(record.id())].record_.Swap(&record);
+  return {};
+}
+
+Result<> Inventory::insert_record(stored::VmEventChunk record) {
+  const GroupId group_id{record.group_id()};
+  if (record.events().empty() || !recent_vm_events.contains(group_id)) {
+    return make_error(ErrorCode::kCorruption, "it has no events, or its VM has no recent events");
+  }
+  vm_event_chunks[make_chunk_id(group_id, record.sequence())].record_.Swap(&record);
   return {};
 }
 

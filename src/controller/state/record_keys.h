@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include "api/rollout.pb.h"
+#include "base/common/identifiers.h"
 #include "controller/state/records.pb.h"
 
 namespace handoff::controller {
@@ -44,7 +45,20 @@ inline constexpr std::string_view kRecordKind<stored::RecentVmEvents> = "vm-even
 template <>
 inline constexpr std::string_view kRecordKind<stored::VmEventChunk> = "vm-event-chunks";
 
+// No decision depends on these records.
+template <typename Record>
+concept HistoryRecord =
+    std::same_as<Record, v1::AuditEvent> || std::same_as<Record, stored::LoadChunk> ||
+    std::same_as<Record, stored::RecentVmEvents> || std::same_as<Record, stored::VmEventChunk>;
+
 inline constexpr uint64_t kVmEventChunkCount = 32;
+
+// The VM's group, and the index in its ring of chunks.
+using VmEventChunkId = std::pair<GroupId, uint64_t>;
+
+inline VmEventChunkId make_chunk_id(GroupId group_id, uint64_t sequence) {
+  return {group_id, sequence % kVmEventChunkCount};
+}
 
 inline std::string format_record_id(const stored::Cluster& /*record*/) { return "state"; }
 inline std::string format_record_id(const stored::StorageServer& record) {
@@ -57,7 +71,8 @@ inline std::string format_record_id(const stored::Command& record) {
   return std::to_string(record.status().id());
 }
 inline std::string format_record_id(const stored::VmEventChunk& record) {
-  return fmt::format("{}/{}", record.group_id(), record.sequence() % kVmEventChunkCount);
+  const auto [group_id, index] = make_chunk_id(GroupId(record.group_id()), record.sequence());
+  return fmt::format("{}/{}", group_id, index);
 }
 template <typename Record>
 std::string format_record_id(const Record& record) {
