@@ -12,8 +12,8 @@ Result<std::optional<std::string>> update_size_record(const VolumeLayout& layout
   const uint64_t stored_size = decode_size_record(recovered_metadata).size();
   if (stored_size > layout.size()) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "a disk was resized after the etcd backup was made; repeat the command when the "
-                      "controller has adopted its size: volume_id={:x} size={} stored_size={}",
+                      "the disk is larger on storage than in the request; repeat the command: "
+                      "volume_id={:x} size={} stored_size={}",
                       layout.volume_id(), layout.size(), stored_size);
   }
   if (!layout.is_resized() || stored_size == layout.size()) {

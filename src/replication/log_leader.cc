@@ -49,18 +49,19 @@ bool LogLeader::has_withdrawable_records() const {
 }
 
 // An export or a verification applies the records that it finds on a quorum, before the leader need know.
-uint64_t LogLeader::find_last_kept_sequence(const QuorumResponse& poll) const {
-  std::map<uint64_t, uint64_t> last_sequences;
+Sequence LogLeader::find_last_kept_sequence(const QuorumResponse& poll) const {
+  std::map<uint64_t, Sequence> last_sequences;
   bool has_full_voter = false;
   for (const Vote& vote : poll.votes) {
     if (vote.is_accepted) {
       const wire::Position last = vote.get_last_position();
-      last_sequences[vote.replica->server.server_id()] = window_.contains_position(last) ? last.sequence : 0;
+      last_sequences[vote.replica->server.server_id()] =
+          window_.contains_position(last) ? last.sequence : Sequence();
       has_full_voter |= vote.replica->shard->is_full();
     }
   }
   // Recovered records stay, because an earlier leader may have committed them.
-  uint64_t kept_sequence = std::max(window_.get_committed_sequence(), epoch_start_sequence_);
+  Sequence kept_sequence = std::max(window_.get_committed_sequence(), epoch_start_sequence_);
   if (const wire::Position applied = poll.get_committed_position(); window_.contains_position(applied)) {
     kept_sequence = std::max(kept_sequence, applied.sequence);
   }
@@ -93,7 +94,7 @@ void LogLeader::withdraw_records(const QuorumResponse& poll) {
 }
 
 bool LogLeader::has_blocked_discard() const {
-  const uint64_t first_sequence = window_.get_committed_sequence() + 1;
+  const Sequence first_sequence = window_.get_committed_sequence() + 1;
   const auto is_full = [](const auto& replica) { return replica->shard->is_full(); };
   const auto has_space = [](const RemoteReplica& replica) {
     return !replica.shard->is_full() && replica.shard->is_reachable();
@@ -104,7 +105,7 @@ bool LogLeader::has_blocked_discard() const {
       std::ranges::none_of(replicas_.get_replicas(), is_full) || replicas_.has_quorum(has_space)) {
     return false;
   }
-  for (uint64_t sequence = std::max(first_sequence, epoch_start_sequence_);
+  for (Sequence sequence = std::max(first_sequence, epoch_start_sequence_);
        sequence <= window_.get_last_sequence(); ++sequence) {
     if (const WindowRecord& record = window_.get_record(sequence);
         record.is_discard() && !record.has_overtaken_data) {

@@ -84,6 +84,8 @@ class LogLeader final : private ReplicaSender::Leader {
  private:
   Sequence get_epoch_start_sequence() const override { return epoch_start_sequence_; }
   Sequence get_announcement_sequence() const override { return announcement_sequence_; }
+  bool is_epoch_outdated() const override;
+  Sequence get_exempt_sequence() const override { return exempt_sequence_; }
   bool is_commit_overdue() const override { return window_.get_committed_sequence() < due_sequence_; }
   bool has_quorum_without(const ReplicaSender& sender) const override;
   void handle_lease_renewal() override { observer_.on_lease_renewal(); }
@@ -92,10 +94,8 @@ class LogLeader final : private ReplicaSender::Leader {
   void handle_rejection() override;
 
   const ReplicaSender& get_sender(const RemoteReplica& replica) const;
-  // Whether a forced recovery requires a higher epoch. Appends then carry no records after exempt_sequence_.
-  bool is_epoch_outdated() const;
   bool has_lease_until(TimePoint time) const;
-  uint64_t find_last_kept_sequence(const QuorumResponse& poll) const;
+  Sequence find_last_kept_sequence(const QuorumResponse& poll) const;
   void update_senders();
   void send_requests();
   void advance_commit();
@@ -107,20 +107,10 @@ class LogLeader final : private ReplicaSender::Leader {
   ReplicaSet& replicas_;
   const LogObserver& observer_;
   RecordWindow window_;
-<<<<<<< released
-  uint64_t epoch_start_sequence_ = 0;
-  uint64_t exempt_sequence_ = 0;
-  // The commit sequence that every replica must learn even if no further record follows.
-  uint64_t announcement_sequence_ = 0;
-||||||| 3101ec1
-  uint64_t epoch_start_sequence_ = 0;
-  // The commit sequence that every replica must learn even if no further record follows.
-  uint64_t announcement_sequence_ = 0;
-=======
   Sequence epoch_start_sequence_;
+  Sequence exempt_sequence_;
   wire::FlowFeedback epoch_start_feedback_;
   Sequence announcement_sequence_;
->>>>>>> f59c5a9
   // The last switchover or guest record that is older than one check interval.
   Sequence due_sequence_;
   Duration commit_latency_ = 0s;

@@ -21,6 +21,8 @@ class PayloadForwarder {
   std::shared_ptr<StagedPayload> start_transfer(const WindowRecord& record, uint64_t size);
   // The size of the records whose payloads have been sent, and whose appends still wait for them.
   uint64_t get_in_flight_bytes() const { return in_flight_bytes_; }
+  // Ends every wait without calling on_progress.
+  void cancel_transfers();
 
  private:
   struct Transfer {
@@ -38,8 +40,6 @@ class PayloadForwarder {
   void raise_priority(Channel channel);
   Task<> wait_for_window(TransferIterator transfer);
   Task<> run_transfer(TransferIterator transfer, storage_client::FlowControl::Transfer flow_transfer);
-  // Ends every wait without calling on_progress.
-  void cancel_transfers();
   bool check_participants() const;
   Task<> monitor_participants();
 

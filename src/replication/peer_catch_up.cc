@@ -1,6 +1,8 @@
 #include "replication/peer_catch_up.h"
 
 #include "base/io/combinators.h"
+#include "protocol/min_epoch.h"
+#include "protocol/trust.h"
 
 namespace handoff::replication {
 namespace {
@@ -38,21 +40,23 @@ Task<bool> PeerCatchUp::request_copy(wire::CatchUpUrgency urgency) {
   co_return false;
 }
 
-Task<bool> check_record_is_lost(ReplicaSet& replicas, Sequence committed_sequence) {
+Task<bool> check_record_is_lost(ReplicaSet& replicas, wire::Position committed) {
   if (replicas.has_quorum(
-          [&](const RemoteReplica& replica) { return replica.matched_sequence >= committed_sequence; })) {
+          [&](const RemoteReplica& replica) { return replica.matched_sequence >= committed.sequence; })) {
     co_return false;
   }
   const uint64_t membership_number = replicas.get_membership().number();
-  std::set<ServerId> lacking_server_ids;
+  const bool was_recovered = wire::get_min_epoch(membership_number) > committed.epoch;
+  std::map<uint64_t, wire::Contribution> lacking_servers;
   const auto probe_replica = [&](std::shared_ptr<RemoteReplica> replica) -> Task<Result<>> {
     wire::ProbeRequest request;
     request.set_log_id(replicas.get_log_id());
     CO_ASSIGN_OR_RETURN(const auto reply, co_await replica->shard->call(wire::kProbe, std::move(request)));
     const wire::ReplicaState& state = reply.message.state();
     if (reply.message.status() == wire::LOG_STATUS_OK && state.membership().number() == membership_number &&
-        state.last().sequence() < committed_sequence) {
-      lacking_server_ids.insert(ServerId(replica->server.server_id()));
+        (state.last().sequence() < committed.sequence || state.last().epoch() < committed.epoch)) {
+      lacking_servers[replica->server.server_id()] =
+          was_recovered ? wire::Contribution::kConfirmedVote : wire::get_vote_contribution(reply.message);
     }
     co_return {};
   };
@@ -64,10 +68,12 @@ Task<bool> check_record_is_lost(ReplicaSet& replicas, Sequence committed_sequenc
   }
   // A replica that does not answer is not counted.
   std::ignore = co_await run_all(std::move(probes));
-  co_return replicas.get_membership().number() ==
-      membership_number&& replicas.has_quorum([&](const RemoteReplica& replica) {
-        return lacking_server_ids.contains(ServerId(replica.server.server_id()));
-      });
+  const wire::Membership& membership = replicas.get_membership();
+  const auto get_contribution = [&](const wire::StorageServer& server) {
+    return lacking_servers[server.server_id()];
+  };
+  co_return (membership.number() == membership_number) &&
+      wire::has_trusted_quorum(membership, get_contribution);
 }
 
 }  // namespace handoff::replication

@@ -23,7 +23,8 @@ class PeerCatchUp {
 };
 
 // Every quorum has each committed record, unless an operator has recovered the log from a minority that
-// lacked it.
-Task<bool> check_record_is_lost(ReplicaSet& replicas, Sequence committed_sequence);
+// lacked it. Without such a recovery, an unconfirmed or virtual server may have been rolled back, and the
+// third have the record.
+Task<bool> check_record_is_lost(ReplicaSet& replicas, wire::Position committed);
 
 }  // namespace handoff::replication

@@ -17,7 +17,11 @@ bool has_matching_vote(const QuorumResponse& poll, const wire::StorageServer& se
 }
 
 void add_reply(QuorumResponse& poll, ReplicaSet& replicas, const std::shared_ptr<RemoteReplica>& replica,
-               const Result<wire::LogResponse>& response) {
+               Result<wire::LogResponse> response) {
+  if (response && response->state().trust() == wire::REPLICA_TRUST_UNCONFIRMED &&
+      replica->vouched_start_id == response->stamp().start_id()) {
+    response->mutable_state()->set_trust(wire::REPLICA_TRUST_CONFIRMED);
+  }
   poll.failures += storage_client::describe_missing_vote(replica->server, response);
   if (!response) {
     return;
@@ -26,43 +30,14 @@ void add_reply(QuorumResponse& poll, ReplicaSet& replicas, const std::shared_ptr
   replicas.adopt_membership(response->state().membership());
   poll.is_deleted |= status == wire::LOG_STATUS_DELETED;
   if (status == wire::LOG_STATUS_OK || status == wire::LOG_STATUS_STALE_EPOCH) {
-<<<<<<< released
-    Vote& vote = poll.votes.emplace_back(replica, status == wire::LOG_STATUS_OK, reply->message.state(),
-                                         reply->message.stamp().platform());
-    replicas.record_vote(replica->server.server_id());
-    std::erase(poll.evidence.declared_lost_ids, replica->server.server_id());
+    const Vote& vote = poll.votes.emplace_back(replica, status == wire::LOG_STATUS_OK, response->state(),
+                                               response->stamp().platform());
+    const ServerId server_id(replica->server.server_id());
+    replicas.record_vote(server_id);
+    std::erase(poll.evidence.declared_lost_ids, server_id);
     if (vote.state.trust() == wire::REPLICA_TRUST_UNCONFIRMED) {
-      if (replica->vouched_start_id == reply->message.stamp().start_id()) {
-        vote.state.set_trust(wire::REPLICA_TRUST_CONFIRMED);
-      } else {
-        replicas.report_unconfirmed_replica();
-      }
+      replicas.report_unconfirmed_replica();
     }
-  }
-  if (status != wire::LOG_STATUS_OK) {
-    poll.failures += fmt::format("; {}: {}", replica->server.name(), wire::LogStatus_Name(status));
-  } else if (const auto distrust = wire::describe_distrust(poll.votes.back().get_contribution())) {
-    poll.failures += fmt::format("; {}: {}", replica->server.name(), *distrust);
-||||||| 3101ec1
-    poll.votes.push_back({replica, status == wire::LOG_STATUS_OK, reply->message.state()});
-  }
-  if (status == wire::LOG_STATUS_QUARANTINED) {
-    poll.quarantined_server_ids.insert(replica->server.server_id());
-  }
-  if (status == wire::LOG_STATUS_OK && reply->message.state().trust() != wire::REPLICA_TRUST_CONFIRMED) {
-    poll.failures += fmt::format(
-        "; {}: unconfirmed since its restart, and waits for the other replicas or for 'handoff storage "
-        "declare-lost'",
-        replica->server.name());
-  }
-  if (status != wire::LOG_STATUS_OK) {
-    poll.failures += fmt::format("; {}: {}", replica->server.name(), wire::LogStatus_Name(status));
-=======
-    poll.votes.push_back({replica, status == wire::LOG_STATUS_OK, response->state()});
-  }
-  if (status == wire::LOG_STATUS_QUARANTINED) {
-    poll.quarantined_server_ids.insert(ServerId(replica->server.server_id()));
->>>>>>> f59c5a9
   }
 }
 

@@ -18,41 +18,15 @@ using storage_client::ShardClient;
 using enum storage_client::Channel;
 
 // What the logs of one StoragePool share.
-<<<<<<< released
-struct PoolContext {
+struct PoolContext : storage_client::ShardEnvironment {
   PoolContext(Runtime& shard_runtime, std::string host_name, Duration replica_wait,
               wire::Platform host_platform)
-      : runtime(shard_runtime), max_replica_wait(replica_wait), platform(host_platform) {
-||||||| 3101ec1
-struct PoolContext {
-  PoolContext(Runtime& shard_runtime, std::string host_name, Duration replica_wait)
-      : runtime(shard_runtime), max_replica_wait(replica_wait) {
-=======
-struct PoolContext : storage_client::ShardEnvironment {
-  PoolContext(Runtime& shard_runtime, std::string host_name, Duration replica_wait)
-      : ShardEnvironment{shard_runtime, replica_wait} {
->>>>>>> f59c5a9
+      : ShardEnvironment{shard_runtime, replica_wait}, platform(host_platform) {
     holder.set_host_name(std::move(host_name));
     holder.set_incarnation(runtime.generate_random() | 1);
   }
 
-<<<<<<< released
-  CreditAccount& get_credit_account(ShardClient& shard) {
-    return credit_accounts.try_emplace(shard.get_key(), shard, holder).first->second;
-  }
-
-  Runtime& runtime;
-  const Duration max_replica_wait;
   const wire::Platform platform;
-||||||| 3101ec1
-  CreditAccount& get_credit_account(ShardClient& shard) {
-    return credit_accounts.try_emplace(shard.get_key(), shard, holder).first->second;
-  }
-
-  Runtime& runtime;
-  const Duration max_replica_wait;
-=======
->>>>>>> f59c5a9
   wire::Holder holder;
   // Null outside a host.
   LinkPriority* link_priority = nullptr;

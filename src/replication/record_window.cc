@@ -78,11 +78,11 @@ const WindowRecord& RecordWindow::commit_next_record() {
   return record;
 }
 
-std::vector<WindowRecord> RecordWindow::take_records_after(uint64_t sequence) {
+std::vector<WindowRecord> RecordWindow::take_records_after(Sequence sequence) {
   const auto first = records_.begin() + static_cast<ptrdiff_t>(sequence - base_.sequence);
   std::vector<WindowRecord> records(std::make_move_iterator(first), std::make_move_iterator(records_.end()));
   records_.erase(first, records_.end());
-  for (uint64_t& last_sequence : last_sequences_by_class_) {
+  for (Sequence& last_sequence : last_sequences_by_class_) {
     last_sequence = std::min(last_sequence, sequence);
   }
   return records;

@@ -85,7 +85,7 @@ class RecordWindow {
   // Marks the first uncommitted record of the window as committed, and returns it.
   const WindowRecord& commit_next_record();
   // Removes and returns the records after `sequence`. Precondition: none of them has committed.
-  std::vector<WindowRecord> take_records_after(uint64_t sequence);
+  std::vector<WindowRecord> take_records_after(Sequence sequence);
   void fail_uncommitted_records(const Error& error);
   // Drops the committed records up to unneeded_sequence, and further ones while a size limit is exceeded.
   void trim_records(Sequence unneeded_sequence);

@@ -1,126 +1,15 @@
 #include "replication/replica_sender.h"
 
 #include "base/common/log.h"
-#include "protocol/min_epoch.h"
 
 namespace handoff::replication {
 
-<<<<<<< released
-// The transfer continues after a timeout, and the next request joins it.
-constexpr Duration kCatchUpTimeout = 10s;
-constexpr Duration kQuorumCheckInterval = 15ms;
-constexpr Duration kConfirmationRetryInterval = 1s;
-constexpr uint64_t kMaxBatchBytes = 1 * kMiB;
-constexpr uint64_t kMaxBatchRecordCount = 64;
-// Per channel.
-constexpr uint64_t kMaxPendingBytes = 16 * kMiB;
-constexpr size_t kMaxPendingRequestCount = 64;
-// Small records of a backlog share one grant, and thus one append.
-constexpr uint64_t kBacklogCreditSize = 128 * kKiB;
-// A replica that lacks more committed bytes is lagging.
-constexpr uint64_t kMaxUrgentBacklogBytes = 256 * kKiB;
-||||||| 3101ec1
-// The transfer continues after a timeout, and the next request joins it.
-constexpr Duration kCatchUpTimeout = 10s;
-constexpr Duration kQuorumCheckInterval = 15ms;
-constexpr uint64_t kMaxBatchBytes = 1 * kMiB;
-constexpr uint64_t kMaxBatchRecordCount = 64;
-// Per channel.
-constexpr uint64_t kMaxPendingBytes = 16 * kMiB;
-constexpr size_t kMaxPendingRequestCount = 64;
-// Small records of a backlog share one grant, and thus one append.
-constexpr uint64_t kBacklogCreditSize = 128 * kKiB;
-// A replica that lacks more committed bytes is lagging.
-constexpr uint64_t kMaxUrgentBacklogBytes = 256 * kKiB;
-=======
 using storage_client::FlowControl;
->>>>>>> f59c5a9
 
-<<<<<<< released
-// Every quorum has each committed record, unless an operator has recovered the log from a minority that
-// lacked it. Without such a recovery, an unconfirmed or virtual server may have been rolled back, and the
-// third have the record.
-Task<bool> check_record_is_lost(ReplicaSet& replicas, wire::Position committed) {
-  if (replicas.has_quorum(
-          [&](const RemoteReplica& replica) { return replica.matched_sequence >= committed.sequence; })) {
-    co_return false;
-  }
-  const uint64_t membership_number = replicas.get_membership().number();
-  const bool was_recovered = wire::get_min_epoch(membership_number) > committed.epoch;
-  std::map<uint64_t, wire::Contribution> lacking_servers;
-  const auto probe_replica = [&](std::shared_ptr<RemoteReplica> replica) -> Task<Result<>> {
-    wire::ProbeRequest request;
-    request.set_log_id(replicas.get_log_id());
-    CO_ASSIGN_OR_RETURN(const auto reply, co_await replica->shard->call(wire::kProbe, std::move(request)));
-    const wire::ReplicaState& state = reply.message.state();
-    if (reply.message.status() == wire::LOG_STATUS_OK && state.membership().number() == membership_number &&
-        (state.last().sequence() < committed.sequence || state.last().epoch() < committed.epoch)) {
-      lacking_servers[replica->server.server_id()] =
-          was_recovered ? wire::Contribution::kConfirmedVote : wire::get_vote_contribution(reply.message);
-    }
-    co_return {};
-  };
-  std::vector<Task<Result<>>> probes;
-  for (const auto& replica : replicas.get_replicas()) {
-    if (replica->shard->is_reachable() && replica->shard->is_responsive()) {
-      probes.push_back(probe_replica(replica));
-    }
-  }
-  // A replica that does not answer is not counted.
-  std::ignore = co_await run_all(std::move(probes));
-  const wire::Membership& membership = replicas.get_membership();
-  const auto get_contribution = [&](const wire::StorageServer& server) {
-    return lacking_servers[server.server_id()];
-  };
-  co_return (membership.number() == membership_number) &&
-      wire::has_trusted_quorum(membership, get_contribution);
-}
+constexpr Duration kConfirmationRetryInterval = 1s;
 
-}  // namespace
-
-ReplicaSender::ReplicaSender(LogLeader& leader, std::shared_ptr<RemoteReplica> replica)
-||||||| 3101ec1
-// Every quorum has each committed record, unless an operator has recovered the log from a minority that
-// lacked it.
-Task<bool> check_record_is_lost(ReplicaSet& replicas, uint64_t committed_sequence) {
-  if (replicas.has_quorum(
-          [&](const RemoteReplica& replica) { return replica.matched_sequence >= committed_sequence; })) {
-    co_return false;
-  }
-  const uint64_t membership_number = replicas.get_membership().number();
-  std::set<uint64_t> lacking_server_ids;
-  const auto probe_replica = [&](std::shared_ptr<RemoteReplica> replica) -> Task<Result<>> {
-    wire::ProbeRequest request;
-    request.set_log_id(replicas.get_log_id());
-    CO_ASSIGN_OR_RETURN(const auto reply, co_await replica->shard->call(wire::kProbe, std::move(request)));
-    const wire::ReplicaState& state = reply.message.state();
-    if (reply.message.status() == wire::LOG_STATUS_OK && state.membership().number() == membership_number &&
-        state.last().sequence() < committed_sequence) {
-      lacking_server_ids.insert(replica->server.server_id());
-    }
-    co_return {};
-  };
-  std::vector<Task<Result<>>> probes;
-  for (const auto& replica : replicas.get_replicas()) {
-    if (replica->shard->is_reachable() && replica->shard->is_responsive()) {
-      probes.push_back(probe_replica(replica));
-    }
-  }
-  // A replica that does not answer is not counted.
-  std::ignore = co_await run_all(std::move(probes));
-  co_return replicas.get_membership().number() ==
-      membership_number&& replicas.has_quorum([&](const RemoteReplica& replica) {
-        return lacking_server_ids.contains(replica.server.server_id());
-      });
-}
-
-}  // namespace
-
-ReplicaSender::ReplicaSender(LogLeader& leader, std::shared_ptr<RemoteReplica> replica)
-=======
 ReplicaSender::ReplicaSender(Leader& leader, ReplicaSet& replicas, const RecordWindow& window,
                              std::shared_ptr<RemoteReplica> replica, bool has_lease)
->>>>>>> f59c5a9
     : leader_(leader),
       replicas_(replicas),
       window_(window),
@@ -202,34 +91,22 @@ bool ReplicaSender::can_send(Channel channel) const {
                               [](const Load& load) { return load.cost > 0; });
 }
 
-<<<<<<< released
 // A full server fails an append that has data, which discards the pending acknowledgements and the commit
 // sequence. It must acknowledge and apply the earlier records first, because those may free space.
 bool ReplicaSender::has_unacknowledged_progress() const {
-  return replica_->shard->is_full() && sent_sequence_ >= leader_.epoch_start_sequence_ &&
+  return replica_->shard->is_full() && sent_sequence_ >= leader_.get_epoch_start_sequence() &&
          (replica_->matched_sequence < sent_sequence_ ||
           announced_sequence_ < std::min(window_.get_committed_sequence(), sent_sequence_));
 }
 
-bool ReplicaSender::is_record_held(uint64_t sequence) const {
-||||||| 3101ec1
-bool ReplicaSender::is_payload_in_transit(uint64_t sequence) const {
-=======
 bool ReplicaSender::is_sendable(Sequence sequence) const {
   if (sequence > window_.get_last_sequence()) {
     return false;
   }
->>>>>>> f59c5a9
   const WindowRecord& record = window_.get_record(sequence);
-<<<<<<< released
-  return (leader_.is_epoch_outdated() && sequence > leader_.exempt_sequence_) ||
-         (record.staged && record.staged->is_in_transit) ||
-         (!record.payload.empty() && has_unacknowledged_progress());
-||||||| 3101ec1
-  return record.staged && record.staged->is_in_transit;
-=======
-  return !record.staged || !record.staged->is_in_transit;
->>>>>>> f59c5a9
+  return !(leader_.is_epoch_outdated() && sequence > leader_.get_exempt_sequence()) &&
+         !(record.staged && record.staged->is_in_transit) &&
+         (record.payload.empty() || !has_unacknowledged_progress());
 }
 
 bool ReplicaSender::is_staged(Sequence sequence) const {
@@ -249,17 +126,9 @@ bool ReplicaSender::needs_empty_append() const {
     return is_unverified && sent_sequence_ == window_.get_last_sequence() &&
            get_traffic_class(sent_sequence_) < sent_class_;
   }
-<<<<<<< released
-  return is_unverified || announced_sequence_ < leader_.announcement_sequence_ ||
+  return is_unverified || announced_sequence_ < leader_.get_announcement_sequence() ||
          (lease_ && !lease_->is_renewable()) || has_unacknowledged_progress() ||
          accepted_start_id_ != replica_->shard->get_witness().start_id();
-||||||| 3101ec1
-  return is_unverified || announced_sequence_ < leader_.announcement_sequence_ ||
-         (lease_ && !lease_->is_renewable());
-=======
-  return is_unverified || announced_sequence_ < leader_.get_announcement_sequence() ||
-         (lease_ && !lease_->is_renewable());
->>>>>>> f59c5a9
 }
 
 // Returns nullopt if no record can be sent, whatever the path's windows admit.
@@ -304,19 +173,9 @@ void ReplicaSender::send_requests() {
     }
     sent_sequence_ = window_.get_last_sequence();
   }
-<<<<<<< released
-  while (sent_sequence_ < window_.get_last_sequence() && !is_record_held(sent_sequence_ + 1)) {
-    const wire::TrafficClass traffic_class = get_traffic_class(sent_sequence_ + 1);
-    if (!can_send(get_channel(traffic_class))) {
-||||||| 3101ec1
-  while (sent_sequence_ < window_.get_last_sequence() && !is_payload_in_transit(sent_sequence_ + 1)) {
-    const wire::TrafficClass traffic_class = get_traffic_class(sent_sequence_ + 1);
-    if (!can_send(get_channel(traffic_class))) {
-=======
   while (const std::optional<Batch> batch = plan_batch()) {
     const Channel channel = batch->get_channel();
     if (awaited_channel_ == channel) {
->>>>>>> f59c5a9
       return;
     }
     cancel_wait_for_window();
@@ -360,79 +219,11 @@ void ReplicaSender::send_batch(const Batch& batch, std::optional<flow::Window::P
   *request.mutable_holder() = replicas_.get_context().holder;
   *request.mutable_previous() = wire::encode_position(window_.get_position(batch.previous_sequence));
   request.set_commit_sequence(window_.get_committed_sequence());
-<<<<<<< released
-  request.set_traffic_class(traffic_class);
-  request.set_vouched_start_id(replica_->vouched_start_id);
-
-  BufferList payload = add_records(request);
-  sent_class_ = traffic_class;
-
-  const Batch batch{.previous_sequence = previous_sequence,
-                    .last_sequence = sent_sequence_,
-                    .commit_sequence = std::min(request.commit_sequence(), sent_sequence_),
-                    .byte_count = window_.get_size_between(previous_sequence, sent_sequence_),
-                    .channel = get_channel(traffic_class),
-                    .lease_stamp = lease_ ? lease_->create_append_stamp() : ReplicaLease::AppendStamp()};
-  replica_->shard->record_append_start();
-  ++loads_[batch.channel].request_count;
-  loads_[batch.channel].byte_count += batch.byte_count;
-  tasks_.spawn(run_append(batch, std::move(request), std::move(payload)));
-}
-
-// Adds the next unsent records to `request`, and returns the payload to attach.
-BufferList ReplicaSender::add_records(wire::AppendRequest& request) {
-  const uint64_t previous_sequence = sent_sequence_;
-  const uint64_t max_sequence =
-      std::min(window_.get_last_sequence(), previous_sequence + kMaxBatchRecordCount);
-  const auto can_share_request = [&](uint64_t sequence) {
-    const StagedPayload* staged = window_.get_record(sequence).staged.get();
-    return window_.get_size_between(previous_sequence, sequence) <= kMaxBatchBytes &&
-           get_traffic_class(sequence) == request.traffic_class() && has_credit(sequence) &&
-           (staged == nullptr || !staged->server_ids.contains(replica_->server.server_id()));
-  };
-||||||| 3101ec1
-  request.set_traffic_class(traffic_class);
-
-  BufferList payload = add_records(request);
-  sent_class_ = traffic_class;
-
-  const Batch batch{.previous_sequence = previous_sequence,
-                    .last_sequence = sent_sequence_,
-                    .commit_sequence = std::min(request.commit_sequence(), sent_sequence_),
-                    .byte_count = window_.get_size_between(previous_sequence, sent_sequence_),
-                    .channel = get_channel(traffic_class),
-                    .lease_stamp = lease_ ? lease_->create_append_stamp() : ReplicaLease::AppendStamp()};
-  replica_->shard->record_append_start();
-  ++loads_[batch.channel].request_count;
-  loads_[batch.channel].byte_count += batch.byte_count;
-  tasks_.spawn(run_append(batch, std::move(request), std::move(payload)));
-}
-
-// Adds the next unsent records to `request`, and returns the payload to attach.
-BufferList ReplicaSender::add_records(wire::AppendRequest& request) {
-  const uint64_t previous_sequence = sent_sequence_;
-  const uint64_t max_sequence =
-      std::min(window_.get_last_sequence(), previous_sequence + kMaxBatchRecordCount);
-  const auto can_share_request = [&](uint64_t sequence) {
-    const StagedPayload* staged = window_.get_record(sequence).staged.get();
-    return window_.get_size_between(previous_sequence, sequence) <= kMaxBatchBytes &&
-           get_traffic_class(sequence) == request.traffic_class() && has_credit(sequence) &&
-           (staged == nullptr || !staged->server_ids.contains(replica_->server.server_id()));
-  };
-=======
   request.set_traffic_class(batch.traffic_class);
   request.set_is_window_used(channel == kBulkChannel && transfer.is_window_used());
->>>>>>> f59c5a9
+  request.set_vouched_start_id(replica_->vouched_start_id);
   BufferList payload;
-<<<<<<< released
-  while (sent_sequence_ < max_sequence && !is_record_held(sent_sequence_ + 1) &&
-         (request.records().empty() || can_share_request(sent_sequence_ + 1))) {
-||||||| 3101ec1
-  while (sent_sequence_ < max_sequence && !is_payload_in_transit(sent_sequence_ + 1) &&
-         (request.records().empty() || can_share_request(sent_sequence_ + 1))) {
-=======
   while (sent_sequence_ < batch.last_sequence) {
->>>>>>> f59c5a9
     const WindowRecord& record = window_.get_record(++sent_sequence_);
     *request.add_records() = record.header;
     if (record.staged && record.staged->server_ids.erase(ServerId(replica_->server.server_id())) > 0) {
@@ -461,18 +252,12 @@ Task<> ReplicaSender::run_append(Batch batch, FlowControl::Transfer transfer, wi
   if (!reply) {
     start_backoff();
   } else if (reply->message.status() == wire::LOG_STATUS_OK) {
-<<<<<<< released
     if (reply->message.state().trust() != wire::REPLICA_TRUST_CONFIRMED && confirmation_retry_.empty()) {
       confirmation_retry_.spawn(repeat_confirmation());
     }
-    handle_acceptance(batch);
-||||||| 3101ec1
-    handle_acceptance(batch);
-=======
     transfer.complete(reply->message.feedback());
     leader_.record_feedback(reply->message.feedback());
     handle_acceptance(batch, commit_sequence, lease_stamp);
->>>>>>> f59c5a9
   } else {
     handle_refusal(batch, reply->message);
     // This must be the last statement, because it may destroy this object.
@@ -480,26 +265,18 @@ Task<> ReplicaSender::run_append(Batch batch, FlowControl::Transfer transfer, wi
   }
 }
 
-<<<<<<< released
 // An accepted append confirms no replica that has yet to receive the membership from a controller.
 Task<> ReplicaSender::repeat_confirmation() {
   co_await sleep_for(kConfirmationRetryInterval);
-  accepted_start_id_ = 0;
+  accepted_start_id_ = StartId();
   send_requests();
 }
 
-void ReplicaSender::handle_acceptance(const Batch& batch) {
-  replica_->shard->record_append_acceptance();
-||||||| 3101ec1
-void ReplicaSender::handle_acceptance(const Batch& batch) {
-  replica_->shard->record_append_acceptance();
-=======
 void ReplicaSender::handle_acceptance(const Batch& batch, Sequence commit_sequence,
                                       ReplicaLease::AppendStamp lease_stamp) {
->>>>>>> f59c5a9
   backoff_.reset_delay();
   has_accepted_append_ = true;
-  accepted_start_id_ = replica_->shard->get_witness().start_id();
+  accepted_start_id_ = StartId(replica_->shard->get_witness().start_id());
   // Records of earlier epochs never count: a catch-up may still replace them.
   if (batch.last_sequence >= leader_.get_epoch_start_sequence()) {
     replica_->matched_sequence = std::max(replica_->matched_sequence, batch.last_sequence);
@@ -524,7 +301,7 @@ void ReplicaSender::handle_refusal(const Batch& batch, const wire::LogResponse& 
       break;
     case wire::LOG_STATUS_UNCONFIRMED:
       replicas_.report_unconfirmed_replica();
-      restart_after(wait_before_retry());
+      start_backoff();
       break;
     case wire::LOG_STATUS_STALE_EPOCH:
     case wire::LOG_STATUS_DELETED:
@@ -563,12 +340,8 @@ void ReplicaSender::enter_state(State state) {
 void ReplicaSender::restart_from(Sequence sent_sequence) {
   enter_state(State::kReplicating);
   sent_sequence_ = sent_sequence;
-<<<<<<< released
   has_accepted_append_ = false;
-||||||| 3101ec1
-=======
   excused_bytes_ = get_backlog_bytes();
->>>>>>> f59c5a9
   send_requests();
 }
 
@@ -630,20 +403,10 @@ Task<> ReplicaSender::catch_up_from_peer() {
   state_ = State::kBackingOff;
   // The retry does not wait for this check, and cancels it.
   tasks_.spawn([this]() -> Task<> {
-<<<<<<< released
     if (co_await check_record_is_lost(replicas_, window_.get_position(window_.get_base_sequence()))) {
-      rejection_.emplace().set_status(wire::LOG_STATUS_BEHIND);
-      leader_.observer_.on_rejection();
-||||||| 3101ec1
-    if (co_await check_record_is_lost(replicas_, window_.get_base_sequence())) {
-      rejection_.emplace().set_status(wire::LOG_STATUS_BEHIND);
-      leader_.observer_.on_rejection();
-=======
-    if (co_await check_record_is_lost(replicas_, window_.get_base_sequence())) {
       wire::LogResponse response;
       response.set_status(wire::LOG_STATUS_BEHIND);
       reject_epoch(std::move(response));
->>>>>>> f59c5a9
     }
   });
   co_await retry_after_backoff();

@@ -16,6 +16,9 @@ class ReplicaSender {
     virtual Sequence get_epoch_start_sequence() const = 0;
     // The commit sequence that every replica must learn even if no further record follows.
     virtual Sequence get_announcement_sequence() const = 0;
+    // Whether a forced recovery requires a higher epoch. Appends then carry no record after the exempt one.
+    virtual bool is_epoch_outdated() const = 0;
+    virtual Sequence get_exempt_sequence() const = 0;
     virtual bool is_commit_overdue() const = 0;
     // Whether the other replicas are likely to commit before this one.
     virtual bool has_quorum_without(const ReplicaSender& sender) const = 0;
@@ -50,7 +53,6 @@ class ReplicaSender {
   State get_state() const { return state_; }
   const RemoteReplica& get_replica() const { return *replica_; }
   TimePoint get_lease_end_time() const { return lease_ ? lease_->get_end_time() : TimePoint::min(); }
-<<<<<<< released
   // See ReplicaLease.
   bool is_lease_confirmed(uint64_t sequence) const { return lease_ && lease_->is_confirmed(sequence); }
   void request_lease_confirmation(uint64_t sequence, Condition& answered) {
@@ -58,12 +60,7 @@ class ReplicaSender {
       lease_->request_confirmation(sequence, answered);
     }
   }
-  // The response with which the replica permanently refused this epoch, if it did.
-||||||| 3101ec1
-  // The response with which the replica permanently refused this epoch, if it did.
-=======
   // Present in State::kRejected.
->>>>>>> f59c5a9
   const std::optional<wire::LogResponse>& get_rejection() const { return rejection_; }
   // The window need not keep the records up to this sequence for this replica.
   Sequence get_unneeded_sequence() const;
@@ -102,40 +99,18 @@ class ReplicaSender {
   bool has_pending_requests() const;
   wire::TrafficClass get_traffic_class(Sequence sequence) const;
   bool can_send(Channel channel) const;
-<<<<<<< released
   bool has_unacknowledged_progress() const;
-  bool is_record_held(uint64_t sequence) const;
-  bool has_credit(uint64_t sequence) const;
-  void request_credit();
-||||||| 3101ec1
-  bool is_payload_in_transit(uint64_t sequence) const;
-  bool has_credit(uint64_t sequence) const;
-  void request_credit();
-=======
   bool is_sendable(Sequence sequence) const;
   bool is_staged(Sequence sequence) const;
->>>>>>> f59c5a9
   bool needs_empty_append() const;
-<<<<<<< released
-  void send_batch(wire::TrafficClass traffic_class);
-  BufferList add_records(wire::AppendRequest& request);
-  Task<> run_append(Batch batch, wire::AppendRequest request, BufferList payload);
-  Task<> repeat_confirmation();
-  void handle_acceptance(const Batch& batch);
-||||||| 3101ec1
-  void send_batch(wire::TrafficClass traffic_class);
-  BufferList add_records(wire::AppendRequest& request);
-  Task<> run_append(Batch batch, wire::AppendRequest request, BufferList payload);
-  void handle_acceptance(const Batch& batch);
-=======
   std::optional<Batch> plan_batch() const;
   void cancel_wait_for_window();
   Task<> wait_for_window(Channel channel, uint64_t cost);
   void send_batch(const Batch& batch, std::optional<flow::Window::Permit> permit);
   Task<> run_append(Batch batch, storage_client::FlowControl::Transfer transfer, wire::AppendRequest request,
                     BufferList payload, ReplicaLease::AppendStamp lease_stamp);
+  Task<> repeat_confirmation();
   void handle_acceptance(const Batch& batch, Sequence commit_sequence, ReplicaLease::AppendStamp lease_stamp);
->>>>>>> f59c5a9
   void handle_refusal(const Batch& batch, const wire::LogResponse& response);
   void handle_missing_predecessor(const Batch& batch, const wire::ReplicaState& state);
 
@@ -162,31 +137,15 @@ class ReplicaSender {
   wire::TrafficClass sent_class_ = wire::TRAFFIC_CLASS_SWITCHOVER;
   Sequence announced_sequence_;
   // The shard's start when the replica last accepted an append, or 0 if that has not confirmed it.
-  uint64_t accepted_start_id_ = 0;
+  StartId accepted_start_id_;
   std::array<Load, kChannelCount> loads_{};
-<<<<<<< released
-  // A retry delay or a catch-up is in progress.
-  bool is_paused_ = false;
-  bool is_awaiting_credit_ = false;
-  bool is_unreachable_ = false;
   // Since the last restart_from.
   bool has_accepted_append_ = false;
-  uint64_t caught_up_sequence_ = 0;
-  uint64_t failed_source_id_ = 0;
-||||||| 3101ec1
-  // A retry delay or a catch-up is in progress.
-  bool is_paused_ = false;
-  bool is_awaiting_credit_ = false;
-  bool is_unreachable_ = false;
-  uint64_t caught_up_sequence_ = 0;
-  uint64_t failed_source_id_ = 0;
-=======
   // The backlog that arose while the log did not wait for this replica. Half of what is sent reduces it, so
   // the replica recovers without stopping the log.
   uint64_t excused_bytes_ = 0;
   // The channel whose window window_wait_ waits for.
   std::optional<Channel> awaited_channel_;
->>>>>>> f59c5a9
   std::optional<wire::LogResponse> rejection_;
   PeerCatchUp catch_up_{replicas_, *replica_};
   Backoff backoff_{500us, 500ms};

@@ -16,19 +16,9 @@ struct RemoteReplica {
   const wire::StorageServer& server;
   std::shared_ptr<ShardClient> shard;
   // The last record of this holder's current epoch that the replica has acknowledged, or 0.
-<<<<<<< released
-  uint64_t matched_sequence = 0;
-  // Bulk credit that the shard has granted for this log, and that no append has used yet.
-  uint64_t credit = 0;
-  // AppendRequest.vouched_start_id. The replica's votes of that start count as confirmed for this holder.
-  uint64_t vouched_start_id = 0;
-||||||| 3101ec1
-  uint64_t matched_sequence = 0;
-  // Bulk credit that the shard has granted for this log, and that no append has used yet.
-  uint64_t credit = 0;
-=======
   Sequence matched_sequence;
->>>>>>> f59c5a9
+  // AppendRequest.vouched_start_id. The replica's votes of that start count as confirmed for this holder.
+  StartId vouched_start_id;
   // Until then, reads prefer other replicas.
   TimePoint read_penalty_end = TimePoint::min();
 };
@@ -75,7 +65,7 @@ class ReplicaSet {
   bool is_read_floor_end() const { return is_read_floor_end_; }
   wire::QuorumEvidence get_quorum_evidence() const;
   // A declaration of its loss no longer holds.
-  void record_vote(uint64_t server_id) { std::erase(evidence_.declared_lost_ids, server_id); }
+  void record_vote(ServerId server_id) { std::erase(evidence_.declared_lost_ids, server_id); }
 
   // `observer` is called when an unconfirmed replica answers, if this holder has an epoch.
   void set_unconfirmed_observer(std::function<void()> observer) { on_unconfirmed_ = std::move(observer); }

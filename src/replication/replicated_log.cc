@@ -1,6 +1,7 @@
 #include "replication/replicated_log.h"
 
 #include "base/common/log.h"
+#include "protocol/catalog_ids.h"
 #include "protocol/limits.h"
 #include "protocol/size_record.h"
 #include "replication/recovery.h"
@@ -20,12 +21,12 @@ WindowRecord create_metadata_record(std::optional<std::string> metadata) {
   return record;
 }
 
-// Whether no record after `floor`, a committed position, changes a sector.
+// Whether no record after `floor`, a committed position, changes a sector or the size record.
 bool ends_with_known_writes(const LogTail& tail, wire::Position floor) {
   return floor.sequence > 0 && tail.committed <= floor &&
          std::ranges::all_of(tail.records, [&](const WindowRecord& record) {
            return wire::decode_position(record.header.position()) <= floor ||
-                  record.header.extents().kinds().empty();
+                  (record.header.extents().kinds().empty() && !record.header.has_metadata());
          });
 }
 
@@ -69,7 +70,6 @@ Task<Result<>> ReplicatedLog::recover_and_start_epoch(Epoch epoch, Duration stra
     Recovery recovery = co_await recover_log(
         replicas_, {.epoch = epoch, .max_promised_epoch = epoch, .straggler_timeout = straggler_timeout});
     if (recovery.tail) {
-<<<<<<< released
       // Checked first, because the epoch-start record makes any log look newer.
       const wire::Position last = recovery.tail->get_last_position();
       CO_RETURN_IF_ERROR(check_record_epoch(last));
@@ -79,25 +79,20 @@ Task<Result<>> ReplicatedLog::recover_and_start_epoch(Epoch epoch, Duration stra
                              "last_position={}.{} committed_position={}.{}",
                              replicas_.get_log_id(), last.epoch, last.sequence, floor.epoch, floor.sequence);
       }
-      // The previous process of this owner left no write in doubt, so no replica has one that a later
-      // recovery could add. Reads then need no commit, which a full server may never accept.
-      const bool is_end_known = std::exchange(max_record_epoch_, std::nullopt).has_value() &&
-                                ends_with_known_writes(*recovery.tail, replicas_.get_read_floor());
-      const Future<Result<>> start = start_epoch(epoch, std::move(*recovery.tail));
-      if (is_end_known) {
-        co_return {};
-      }
-      co_return co_await start.wait();
-||||||| 3101ec1
-      co_return co_await start_epoch(epoch, std::move(*recovery.tail)).wait();
-=======
       std::optional<std::string> metadata;
       if (disk != nullptr) {
         CO_ASSIGN_OR_RETURN(
             metadata, wire::update_size_record(*disk, recovery.poll.find_most_advanced()->state.metadata()));
       }
-      co_return co_await start_epoch(epoch, std::move(*recovery.tail), std::move(metadata)).wait();
->>>>>>> f59c5a9
+      // The previous process of this owner left no write in doubt, so no replica has one that a later
+      // recovery could add. Reads then need no commit, which a full server may never accept.
+      const bool is_end_known = std::exchange(max_record_epoch_, std::nullopt).has_value() && !metadata &&
+                                ends_with_known_writes(*recovery.tail, replicas_.get_read_floor());
+      const Future<Result<>> start = start_epoch(epoch, std::move(*recovery.tail), std::move(metadata));
+      if (is_end_known) {
+        co_return {};
+      }
+      co_return co_await start.wait();
     }
     CO_RETURN_IF_ERROR(check_fence_can_succeed(recovery.poll, epoch));
     // The caller's timeout names no cause.
@@ -110,7 +105,7 @@ Task<Result<>> ReplicatedLog::recover_and_start_epoch(Epoch epoch, Duration stra
   }
 }
 
-Task<Result<Future<Result<>>>> ReplicatedLog::continue_at_epoch(uint64_t epoch) {
+Task<Result<Future<Result<>>>> ReplicatedLog::continue_at_epoch(Epoch epoch) {
   leader_->end_epoch();
   // For reads, which the fence would reject.
   replicas_.set_epoch(epoch);
@@ -130,7 +125,7 @@ Task<Result<Future<Result<>>>> ReplicatedLog::continue_at_epoch(uint64_t epoch) 
   co_return start_epoch(epoch, std::nullopt);
 }
 
-Result<> ReplicatedLog::check_fence_can_succeed(const QuorumResponse& poll, uint64_t epoch) const {
+Result<> ReplicatedLog::check_fence_can_succeed(const QuorumResponse& poll, Epoch epoch) const {
   if (poll.is_deleted) {
     return poll.make_quorum_error();
   }
@@ -142,7 +137,7 @@ Result<> ReplicatedLog::check_fence_can_succeed(const QuorumResponse& poll, uint
   return {};
 }
 
-wire::LogCheckpoint ReplicatedLog::get_checkpoint(uint64_t owner_epoch) const {
+wire::LogCheckpoint ReplicatedLog::get_checkpoint(Epoch owner_epoch) const {
   wire::LogCheckpoint checkpoint;
   checkpoint.set_log_id(replicas_.get_log_id());
   *checkpoint.mutable_committed() = wire::encode_position(replicas_.get_read_floor());
@@ -152,7 +147,7 @@ wire::LogCheckpoint ReplicatedLog::get_checkpoint(uint64_t owner_epoch) const {
 
 void ReplicatedLog::restore_checkpoint(const wire::LogCheckpoint& checkpoint) {
   replicas_.raise_read_floor(wire::decode_position(checkpoint.committed()));
-  max_record_epoch_ = checkpoint.max_epoch();
+  max_record_epoch_ = Epoch(checkpoint.max_epoch());
 }
 
 Result<> ReplicatedLog::check_record_epoch(wire::Position position) const {
@@ -199,6 +194,10 @@ void ReplicatedLog::close(const Error& error) {
 }
 
 Task<Result<>> ReplicatedLog::check_free_space() {
+  // Servers keep a reserve for the catalog.
+  if (wire::is_catalog_log_id(replicas_.get_log_id())) {
+    co_return replicas_.get_status();
+  }
   for (size_t index = 0; index < replicas_.get_replicas().size(); ++index) {
     if (!replicas_.get_replicas()[index]->shard->is_full()) {
       continue;

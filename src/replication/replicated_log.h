@@ -21,28 +21,20 @@ class ReplicatedLog {
   Future<Result<>> start_epoch(Epoch epoch, std::optional<LogTail> tail,
                                std::optional<std::string> metadata = {});
   // For a data log: recovers it and starts `epoch`, which the ownership log has granted. It retries until
-<<<<<<< released
   // that succeeds, a higher epoch has superseded this one, or the log is closed or deleted. It fails, and
   // appends nothing, if the log lacks the read floor or contradicts the checkpoint. It waits for the
-  // commit of the epoch start, unless the checkpoint has the last write.
-  Task<Result<>> recover_and_start_epoch(uint64_t epoch, Duration straggler_timeout = {});
-||||||| 3101ec1
-  // that succeeds, a higher epoch has superseded this one, or the log is closed or deleted.
-  Task<Result<>> recover_and_start_epoch(uint64_t epoch, Duration straggler_timeout = {});
-=======
-  // that succeeds, a higher epoch has superseded this one, or the log is closed or deleted.
+  // commit of the epoch start, unless the checkpoint has the last write and the size record stays.
   // The first log of a disk gets its layout as `disk`, and applies update_size_record to it.
   Task<Result<>> recover_and_start_epoch(Epoch epoch, Duration straggler_timeout = {},
                                          const wire::VolumeLayout* disk = nullptr);
->>>>>>> f59c5a9
 
   // For a data log that this holder leads: starts `epoch`, which the ownership log has granted, after
   // withdrawing the uncommitted records. It fails like recover_and_start_epoch. The result is that of
   // start_epoch.
-  Task<Result<Future<Result<>>>> continue_at_epoch(uint64_t epoch);
+  Task<Result<Future<Result<>>>> continue_at_epoch(Epoch epoch);
 
   // For the next process of an owner whose last ownership record has owner_epoch.
-  wire::LogCheckpoint get_checkpoint(uint64_t owner_epoch) const;
+  wire::LogCheckpoint get_checkpoint(Epoch owner_epoch) const;
   // It applies until recover_and_start_epoch has verified it.
   void restore_checkpoint(const wire::LogCheckpoint& checkpoint);
   // Fails if the checkpoint shows that the record at `position` is a later owner's.
@@ -65,20 +57,16 @@ class ReplicatedLog {
   Duration estimate_flush_latency() const;
 
  private:
-<<<<<<< released
   // Fails if no repetition of the fence for `epoch` can succeed.
-  Result<> check_fence_can_succeed(const QuorumResponse& poll, uint64_t epoch) const;
+  Result<> check_fence_can_succeed(const QuorumResponse& poll, Epoch epoch) const;
 
-||||||| 3101ec1
-=======
   bool has_capacity(Channel channel) const;
 
->>>>>>> f59c5a9
   ReplicaSet replicas_;
   LogObserver observer_;
   bool is_deferring_ = true;
   // LogCheckpoint.max_epoch, until the checkpoint is verified.
-  std::optional<uint64_t> max_record_epoch_;
+  std::optional<Epoch> max_record_epoch_;
   std::vector<WindowRecord> deferred_records_;
   uint64_t deferred_cost_ = 0;
   std::unique_ptr<LogLeader> leader_;

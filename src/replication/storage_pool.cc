@@ -14,19 +14,13 @@ std::shared_ptr<VolumeStore> StoragePool::open_image(const wire::VolumeLayout& l
   return share_image(layout);
 }
 
-<<<<<<< released
-uint64_t StoragePool::get_incarnation() const { return context_->holder.incarnation(); }
+Incarnation StoragePool::get_incarnation() const { return Incarnation(context_->holder.incarnation()); }
 
-const PoolCounters& StoragePool::get_counters() const { return context_->counters; }
-||||||| 3101ec1
-const PoolCounters& StoragePool::get_counters() const { return context_->counters; }
-=======
 const storage_client::PoolCounters& StoragePool::get_counters() const { return context_->counters; }
 
 void StoragePool::set_writeback_weight(double weight) { context_->load.weight = weight; }
 
 void StoragePool::set_link_priority(LinkPriority& priority) { context_->link_priority = &priority; }
->>>>>>> f59c5a9
 
 std::vector<wire::ServerWitness> StoragePool::list_witnesses() const {
   std::vector<wire::ServerWitness> witnesses;

@@ -31,19 +31,13 @@ class StoragePool {
   // Precondition: `layout` is part of a layout that passed wire::validate_layout.
   std::shared_ptr<VolumeStore> open_image(const wire::VolumeLayout& layout);
 
-<<<<<<< released
-  const PoolCounters& get_counters() const;
-  // The wire::Holder::incarnation of its epochs and leases.
-  uint64_t get_incarnation() const;
-||||||| 3101ec1
-  const PoolCounters& get_counters() const;
-=======
   const storage_client::PoolCounters& get_counters() const;
   // See storage_client::PoolLoad::weight.
   void set_writeback_weight(double weight);
   // Forwarded writeback then waits for final passes. `priority` must outlive the pool's groups.
   void set_link_priority(LinkPriority& priority);
->>>>>>> f59c5a9
+  // The wire::Holder::incarnation of its epochs and leases.
+  Incarnation get_incarnation() const;
 
   // The highest counter that the pool has received from each storage shard.
   std::vector<wire::ServerWitness> list_witnesses() const;

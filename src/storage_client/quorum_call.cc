@@ -32,10 +32,8 @@ std::string describe_missing_vote(const wire::StorageServer& server,
     cause = response.error().message;
   } else if (response->status() != wire::LOG_STATUS_OK) {
     cause = wire::LogStatus_Name(response->status());
-  } else if (wire::get_vote_contribution(response->state()) == wire::Contribution::kUnconfirmedVote) {
-    cause =
-        "unconfirmed since its restart, and waits for the other replicas or for 'handoff storage "
-        "declare-lost'";
+  } else if (const auto distrust = wire::describe_distrust(wire::get_vote_contribution(*response))) {
+    cause = *distrust;
   } else {
     return "";
   }

@@ -127,41 +127,15 @@ Task<Result<>> ShardClient::verify_path() {
   return path_result_.wait();
 }
 
-<<<<<<< released
-Task<> ShardClient::monitor_connection(Channel channel) {
-  while (true) {
-    co_await sleep_for(kConnectionPingInterval);
-    std::ignore = co_await send_ping(channel, kAppendTimeout);
-  }
-}
-
-void ShardClient::raise_witness(uint64_t durable_counter, uint64_t start_id) {
+void ShardClient::raise_witness(uint64_t durable_counter, StartId start_id) {
   if (durable_counter >= witness_.durable_counter()) {
     witness_.set_durable_counter(durable_counter);
     witness_.set_start_id(start_id);
-||||||| 3101ec1
-Task<> ShardClient::monitor_connection(Channel channel) {
-  while (true) {
-    co_await sleep_for(kConnectionPingInterval);
-    std::ignore = co_await send_ping(channel, kAppendTimeout);
   }
 }
 
 void ShardClient::record_reply(const wire::ServerStamp& stamp) {
-  if (stamp.durable_counter() >= witness_.durable_counter()) {
-    witness_.set_durable_counter(stamp.durable_counter());
-    witness_.set_start_id(stamp.start_id());
-=======
-void ShardClient::record_reply(const wire::ServerStamp& stamp) {
-  if (stamp.durable_counter() >= witness_.durable_counter()) {
-    witness_.set_durable_counter(stamp.durable_counter());
-    witness_.set_start_id(stamp.start_id());
->>>>>>> f59c5a9
-  }
-}
-
-void ShardClient::record_reply(const wire::ServerStamp& stamp) {
-  raise_witness(stamp.durable_counter(), stamp.start_id());
+  raise_witness(stamp.durable_counter(), StartId(stamp.start_id()));
   is_full_ = stamp.is_full();
   bulk_record_size_ = stamp.bulk_record_size();
   last_reply_time_ = get_time();

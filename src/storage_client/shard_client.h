@@ -70,7 +70,7 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
   const wire::ServerWitness& get_witness() const { return witness_; }
   void set_witness(const wire::ServerWitness& witness) { witness_ = witness; }
   // Keeps the witness with the higher counter.
-  void raise_witness(uint64_t durable_counter, uint64_t start_id);
+  void raise_witness(uint64_t durable_counter, StartId start_id);
   Key get_key() const { return {ServerId(server_.server_id()), shard_index_}; }
   const wire::StorageServer& get_server() const { return server_; }
   // Adopts the address of `server` if its version is higher.
