@@ -4,8 +4,8 @@
 #include "base/common/ranges.h"
 #include "base/io/combinators.h"
 #include "base/io/race.h"
-#include "protocol/methods/repair_methods.h"
 #include "storage/catch_up/exported_tail.h"
+#include "storage/catch_up/intact_copies.h"
 #include "storage/catch_up/lost_writes.h"
 #include "storage/messages/record_codec.h"
 
@@ -14,51 +14,19 @@ namespace {
 
 constexpr Duration kDeviceTimeout = 30s;
 constexpr Duration kCursorSaveInterval = 2s;
+// Well below the idle timeout of an export, which the pages of other transfers in the window could outlast.
+constexpr Duration kAdmissionTimeout = 5s;
+
+bool has_newer_version(const engine::ExtentData& page, Sequence sequence) {
+  return std::ranges::any_of(page.extents, [&](const auto& extent) { return extent.sequence > sequence; });
+}
 
 }  // namespace
 
-<<<<<<< released
 Task<Result<>> CatchUpPass::begin_export(wire::TrafficClass traffic_class) {
-  wire::BeginExportRequest request;
-  request.set_log_id(log_id_);
-  CO_ASSIGN_OR_RETURN(
-      auto reply, co_await context_.call_peer(source_, log_id_, wire::kBeginExport, request, timeout_class_));
-  snapshot_ = std::move(reply.message);
-  const AppliedHistory history{wire::decode_position(snapshot_.committed()),
-                               wire::decode_positions(snapshot_.epoch_ends())};
-  CO_RETURN_IF_ERROR(co_await discard_forked_data(history, traffic_class));
-||||||| 3101ec1
-Task<Result<>> CatchUpPass::begin_export() {
-  wire::BeginExportRequest request;
-  request.set_log_id(log_id_);
-  CO_ASSIGN_OR_RETURN(auto reply, co_await context_.call_peer(source_, log_id_, wire::kBeginExport, request,
-                                                              wire::TRAFFIC_CLASS_GUEST));
-  snapshot_ = std::move(reply.message);
-  const AppliedHistory history{wire::decode_position(snapshot_.committed()),
-                               wire::decode_positions(snapshot_.epoch_ends())};
-  if (const wire::Position applied = replica_.get_log().applied; history.excludes_position(applied)) {
-    log_error(
-        "replica has applied records that a later epoch lost, and is copied anew: log_id={} position=({}, "
-        "{}) "
-        "source={}",
-        log_id_, applied.epoch, applied.sequence, source_.name());
-    ++context_.statistics.divergent_range_count;
-    replica_.discard_data();
-  }
-=======
-Task<Result<>> CatchUpPass::begin_export() {
   CO_RETURN_IF_ERROR(co_await export_.begin_export());
   const AppliedHistory history = export_.get_history();
-  if (const wire::Position applied = replica_.get_log().applied; history.excludes_position(applied)) {
-    log_error(
-        "replica has applied records that a later epoch lost, and is copied anew: log_id={} position=({}, "
-        "{}) "
-        "source={}",
-        log_id_, applied.epoch, applied.sequence, export_.get_source().name());
-    ++context_.statistics.divergent_range_count;
-    replica_.discard_data();
-  }
->>>>>>> f59c5a9
+  CO_RETURN_IF_ERROR(co_await discard_forked_data(history, traffic_class));
   // The copy replaces the tail, which may hold the last intact copy of a committed record.
   const auto& tail = replica_.get_log().tail;
   const auto last_committed = std::find_if(tail.rbegin(), tail.rend(), [&](const auto& record) {
@@ -85,16 +53,19 @@ Task<Result<>> CatchUpPass::begin_export() {
 }
 
 void CatchUpPass::add_second_source(wire::StorageServer source) {
-  second_export_.emplace(context_, log_id_, std::move(source));
+  second_export_.emplace(context_, log_id_, std::move(source), wire::TRAFFIC_CLASS_GUEST);
   scope_.spawn(begin_second_export());
 }
 
-// A peer of an earlier epoch may have applied records that the first source's epoch lost.
+// A peer of an earlier epoch may have applied records that the first source's epoch lost. Legacy versions may
+// differ between the sources although their positions agree.
 Task<> CatchUpPass::begin_second_export() {
   if (co_await second_export_->begin_export()) {
     const AppliedHistory history = second_export_->get_history();
     is_second_source_usable_ = history.includes_position(export_.get_history().position) &&
-                               history.position.epoch >= export_.get_snapshot().last().epoch();
+                               history.position.epoch >= export_.get_snapshot().last().epoch() &&
+                               export_.get_legacy_sequence() == 0 &&
+                               second_export_->get_legacy_sequence() == 0;
   }
 }
 
@@ -122,94 +93,23 @@ Task<Result<bool>> CatchUpPass::copy_pages(wire::TrafficClass traffic_class, uin
 }
 
 Task<Result<>> CatchUpPass::copy_discards() {
-<<<<<<< released
-  wire::ReadPageRequest request;
-  request.set_log_id(log_id_);
-  *request.mutable_minimum() = snapshot_.committed();
-  request.set_content(wire::PAGE_CONTENT_VERSIONS);
-  request.set_traffic_class(wire::TRAFFIC_CLASS_REPAIR);
-  while (import_ && request.offset() < kMaxDiskSize) {
-    const auto [range, sequence] = get_copied_sequence(request.offset());
-    request.set_length(range.length);
-    request.set_after_sequence(sequence);
-    CO_ASSIGN_OR_RETURN(const auto reply, co_await context_.call_peer(source_, log_id_, wire::kReadPage,
-                                                                      request, request.traffic_class()));
-    if (reply.message.next_offset() <= request.offset()) {
-      co_return make_error(ErrorCode::kProtocolError, "page made no progress: offset={} next_offset={}",
-                           request.offset(), reply.message.next_offset());
-    }
-    CO_ASSIGN_OR_RETURN(auto extents, decode_page_extents(reply.message));
-    std::erase_if(extents, [](const auto& extent) { return extent.kind != ExtentKind::kZero; });
-    engine::ExtentData page{std::move(extents)};
-    record_source_position(page, reply.message.committed());
-    CO_RETURN_IF_ERROR(co_await write_page(request.traffic_class(), std::move(page)));
-    request.set_offset(reply.message.next_offset());
-||||||| 3101ec1
-  wire::ReadPageRequest request;
-  request.set_log_id(log_id_);
-  *request.mutable_minimum() = snapshot_.committed();
-  request.set_content(wire::PAGE_CONTENT_VERSIONS);
-  request.set_traffic_class(wire::TRAFFIC_CLASS_REPAIR);
-  while (import_ && request.offset() < kMaxDiskSize) {
-    const auto [range, sequence] = get_copied_sequence(request.offset());
-    request.set_length(range.length);
-    request.set_after_sequence(sequence);
-    CO_ASSIGN_OR_RETURN(const auto reply, co_await context_.call_peer(source_, log_id_, wire::kReadPage,
-                                                                      request, request.traffic_class()));
-    if (reply.message.next_offset() <= request.offset()) {
-      co_return make_error(ErrorCode::kProtocolError, "page made no progress: offset={} next_offset={}",
-                           request.offset(), reply.message.next_offset());
-    }
-    CO_ASSIGN_OR_RETURN(auto extents, decode_page_extents(reply.message));
-    std::erase_if(extents, [](const auto& extent) { return extent.kind != ExtentKind::kZero; });
-    CO_RETURN_IF_ERROR(co_await write_page(request.traffic_class(), {std::move(extents)}));
-    request.set_offset(reply.message.next_offset());
-=======
   for (uint64_t offset = 0; import_ && offset < kMaxDiskSize;) {
-    CO_ASSIGN_OR_RETURN(engine::LogPage page,
-                        co_await export_.read_page(make_query(offset), wire::TRAFFIC_CLASS_REPAIR));
+    CO_ASSIGN_OR_RETURN(ExportPage page, co_await read_page(make_query(offset), wire::TRAFFIC_CLASS_REPAIR));
     std::erase_if(page.data.extents, [](const auto& extent) { return extent.kind != ExtentKind::kZero; });
     CO_RETURN_IF_ERROR(co_await write_page(wire::TRAFFIC_CLASS_REPAIR, {std::move(page.data.extents)}));
     offset = page.next_offset;
->>>>>>> f59c5a9
   }
   co_return {};
 }
 
 Task<Result<>> CatchUpPass::install_snapshot() {
-<<<<<<< released
-  CO_ASSIGN_OR_RETURN(std::vector<engine::Record> tail,
-                      co_await fetch_exported_tail(context_, log_id_, source_, snapshot_));
-||||||| 3101ec1
-  CO_ASSIGN_OR_RETURN(std::vector<engine::Record> tail, co_await fetch_tail());
-=======
   CO_ASSIGN_OR_RETURN(std::vector<engine::Record> tail, co_await export_.read_tail());
->>>>>>> f59c5a9
   // A voter must not acknowledge a record without its data: the owner may still have it, or it may never
   // commit.
-<<<<<<< released
   if (replica_.is_member() && !replica_.is_quarantined()) {
-    tail.erase(std::ranges::find_if(tail, has_lost_extent), tail.end());
-    *snapshot_.mutable_last() =
-        tail.empty() ? snapshot_.committed() : wire::encode_position(tail.back().header.position);
+    tail.erase(std::ranges::find_if(tail, has_lost_data), tail.end());
   } else {
-    CO_RETURN_IF_ERROR(co_await restore_tail(context_, replica_, source_, tail));
-||||||| 3101ec1
-  if (replica_.is_member() && !replica_.is_quarantined()) {
-    const auto damaged = std::ranges::find_if(tail, [](const engine::Record& record) {
-      return std::ranges::count(record.header.extents, ExtentKind::kLost, &Extent::kind) > 0;
-    });
-    tail.erase(damaged, tail.end());
-    *snapshot_.mutable_last() =
-        tail.empty() ? snapshot_.committed() : wire::encode_position(tail.back().header.position);
-=======
-  const auto damaged = std::ranges::find_if(
-      tail, [](const engine::Record& record) { return has_lost_extent(record.header.extents); });
-  const bool is_voter = replica_.is_member() && !replica_.is_quarantined();
-  const bool copies_lost_extents = !is_voter && damaged != tail.end();
-  if (is_voter) {
-    tail.erase(damaged, tail.end());
->>>>>>> f59c5a9
+    CO_RETURN_IF_ERROR(co_await restore_tail(context_, replica_, export_.get_source(), tail));
   }
   if (import_) {
     CO_RETURN_IF_ERROR(co_await flush_pages());
@@ -221,13 +121,10 @@ Task<Result<>> CatchUpPass::install_snapshot() {
   if (is_ahead_of_replica(last)) {
     // Otherwise a leader of a lower epoch could truncate the copied records.
     replica_.adopt_copied_epoch(last.epoch);
-    if (copies_lost_extents) {
-      replica_.record_lost_extents();
-    }
     if (replica_.commit_position(committed)) {
       CO_RETURN_IF_ERROR(replica_.merge_records(committed, std::move(tail), wire::TRAFFIC_CLASS_GUEST));
     } else if (import_) {
-      replica_.record_copy(committed.sequence, get_legacy_sequence(snapshot_));
+      replica_.record_copy(committed.sequence, export_.get_legacy_sequence());
       const engine::LogState state{.applied = committed,
                                    .metadata = snapshot.metadata(),
                                    .epoch_ends = wire::decode_positions(snapshot.epoch_ends())};
@@ -253,17 +150,6 @@ engine::PageQuery CatchUpPass::make_query(uint64_t offset) const {
   return {make_range(offset, kMaxDiskSize), applied_sequence_};
 }
 
-<<<<<<< released
-Task<Result<rpc::Reply<wire::ExtentPage>>> CatchUpPass::read_export_page(uint64_t offset,
-                                                                         uint64_t after_sequence,
-                                                                         wire::TrafficClass traffic_class) {
-  if (replica_.is_tombstone()) {
-    co_return make_error(ErrorCode::kNotFound, "replica was removed during the transfer");
-||||||| 3101ec1
-Task<Result<>> CatchUpPass::fetch_page(wire::TrafficClass traffic_class, engine::ExtentData& page) {
-  if (replica_.is_tombstone()) {
-    co_return make_error(ErrorCode::kNotFound, "replica was removed during the transfer");
-=======
 Task<Result<>> CatchUpPass::start_chunks(wire::TrafficClass traffic_class, uint64_t max_cost,
                                          TaskScope& scope) {
   while (status_ && next_offset_ < kMaxDiskSize && cost_ < max_cost) {
@@ -282,8 +168,10 @@ Task<Result<>> CatchUpPass::start_chunks(wire::TrafficClass traffic_class, uint6
       ++running_chunk_count_;
       scope.spawn([this, traffic_class, range, chunk = std::move(chunk),
                    admitted = std::move(admission)]() mutable -> Task<> {
-        if (Result<> copied = co_await copy_chunk(std::move(chunk), &admitted.source, traffic_class)) {
-          admitted.permit.complete();
+        if (Result<> copied = co_await copy_chunk(std::move(chunk), admitted.source, traffic_class)) {
+          if (admitted.permit) {
+            admitted.permit->complete();
+          }
           unfinished_offsets_.erase(range.offset);
         } else if (status_) {
           status_ = std::move(copied);
@@ -293,39 +181,7 @@ Task<Result<>> CatchUpPass::start_chunks(wire::TrafficClass traffic_class, uint6
       });
     }
     next_offset_ = range.end();
->>>>>>> f59c5a9
   }
-<<<<<<< released
-  wire::ReadExportPageRequest request;
-  request.set_export_id(snapshot_.export_id());
-  request.set_after_sequence(after_sequence);
-  request.set_offset(offset);
-  request.set_traffic_class(traffic_class);
-  // A page is written whole, so a larger one would delay urgent commits.
-  request.set_max_data_size(is_bulk_class(traffic_class) ? context_.engine.get_batch_target_size()
-                                                         : wire::kMaxRecordPayloadSize);
-  CO_ASSIGN_OR_RETURN(auto reply,
-                      co_await context_.call_peer(source_, log_id_, wire::kReadExportPage, request,
-                                                  std::max(traffic_class, timeout_class_)));
-  if (reply.message.next_offset() <= offset) {
-    co_return make_error(ErrorCode::kProtocolError, "export made no progress: offset={} next_offset={}",
-                         offset, reply.message.next_offset());
-||||||| 3101ec1
-  wire::ReadExportPageRequest request;
-  request.set_export_id(snapshot_.export_id());
-  const auto [range, sequence] = get_copied_sequence(next_offset_);
-  request.set_after_sequence(sequence);
-  request.set_offset(next_offset_);
-  request.set_traffic_class(traffic_class);
-  // A page is written whole, so a larger one would delay urgent commits.
-  request.set_max_data_size(is_bulk_class(traffic_class) ? context_.engine.get_batch_target_size()
-                                                         : wire::kMaxRecordPayloadSize);
-  CO_ASSIGN_OR_RETURN(const auto reply, co_await context_.call_peer(source_, log_id_, wire::kReadExportPage,
-                                                                    request, traffic_class));
-  if (reply.message.next_offset() <= next_offset_) {
-    co_return make_error(ErrorCode::kProtocolError, "export made no progress: offset={} next_offset={}",
-                         next_offset_, reply.message.next_offset());
-=======
   co_return {};
 }
 
@@ -334,7 +190,7 @@ Task<Result<CatchUpPass::Chunk>> CatchUpPass::find_next_chunk(wire::TrafficClass
                                                               uint64_t max_data_size) {
   Chunk chunk{make_query(next_offset_)};
   if (listed_extents_.empty()) {
-    CO_ASSIGN_OR_RETURN(engine::LogPage page, co_await export_.read_page(chunk.query, traffic_class));
+    CO_ASSIGN_OR_RETURN(ExportPage page, co_await read_page(chunk.query, traffic_class));
     if (get_data_size(page.data.extents) == get_total_size(page.data.payload)) {
       chunk.end_offset = page.next_offset;
       chunk.cost = page.data.extents.empty() ? 0 : compute_page_cost(page.data);
@@ -368,6 +224,28 @@ Task<Result<CatchUpPass::Chunk>> CatchUpPass::find_next_chunk(wire::TrafficClass
   co_return chunk;
 }
 
+Task<Result<ExportPage>> CatchUpPass::read_page(engine::PageQuery query, wire::TrafficClass traffic_class) {
+  CO_ASSIGN_OR_RETURN(ExportPage page, co_await export_.read_page(query, traffic_class));
+  if (has_newer_version(page.data, source_position_.sequence)) {
+    source_position_ = std::max(source_position_, page.source_position);
+  }
+  co_return std::move(page);
+}
+
+// The sources are known to share their history only up to the snapshot, and the cursor records one history.
+Task<std::optional<ExportPage>> CatchUpPass::read_second_source_page(engine::PageQuery query,
+                                                                     wire::TrafficClass traffic_class) {
+  Result<ExportPage> page = co_await second_export_->read_page(query, traffic_class);
+  if (!page || has_lost_extent(page->data.extents)) {
+    is_second_source_usable_ = false;
+    co_return std::nullopt;
+  }
+  if (has_newer_version(page->data, Sequence(export_.get_snapshot().committed().sequence()))) {
+    co_return std::nullopt;
+  }
+  co_return std::move(*page);
+}
+
 flow::Window& CatchUpPass::get_window(const ExportClient& source, wire::TrafficClass traffic_class) {
   return context_.catch_up_windows.get_window(ServerId(source.get_source().server_id()), traffic_class);
 }
@@ -378,7 +256,12 @@ Task<CatchUpPass::ChunkAdmission> CatchUpPass::admit_chunk(const Chunk& chunk,
                                  uint64_t cost) -> Task<ChunkAdmission> {
     co_return ChunkAdmission{source, co_await window.acquire(cost)};
   };
-  Task<ChunkAdmission> first = acquire_permit(export_, get_window(export_, traffic_class), chunk.cost);
+  const auto wait_for_timeout = [](ExportClient& source) -> Task<ChunkAdmission> {
+    co_await sleep_for(kAdmissionTimeout);
+    co_return ChunkAdmission{source, std::nullopt};
+  };
+  Task<ChunkAdmission> first = race_tasks(
+      acquire_permit(export_, get_window(export_, traffic_class), chunk.cost), wait_for_timeout(export_));
   if (!is_second_source_usable_ || chunk.data) {
     return first;
   }
@@ -386,40 +269,23 @@ Task<CatchUpPass::ChunkAdmission> CatchUpPass::admit_chunk(const Chunk& chunk,
                     acquire_permit(*second_export_, get_window(*second_export_, traffic_class), chunk.cost));
 }
 
-Task<Result<>> CatchUpPass::copy_chunk(Chunk chunk, ExportClient* source, wire::TrafficClass traffic_class) {
+Task<Result<>> CatchUpPass::copy_chunk(Chunk chunk, const ExportClient& source,
+                                       wire::TrafficClass traffic_class) {
   if (chunk.data) {
     co_return co_await write_page(traffic_class, std::move(*chunk.data));
   }
   // Writes since the listing can make it more than one page.
   for (ByteRange& range = chunk.query.range; range.length > 0;) {
-    Result<engine::LogPage> page = co_await source->read_page(chunk.query, traffic_class);
-    if (source != &export_ && (!page || has_lost_extent(page->data.extents))) {
-      is_second_source_usable_ = false;
-      source = &export_;
-      continue;
+    std::optional<ExportPage> page;
+    if (&source != &export_ && is_second_source_usable_) {
+      page = co_await read_second_source_page(chunk.query, traffic_class);
     }
-    CO_RETURN_IF_ERROR(page);
+    if (!page) {
+      CO_ASSIGN_OR_RETURN(page, co_await read_page(chunk.query, traffic_class));
+    }
     CO_RETURN_IF_ERROR(co_await write_page(traffic_class, std::move(page->data)));
     range = make_range(page->next_offset, range.end());
->>>>>>> f59c5a9
   }
-<<<<<<< released
-  co_return std::move(reply);
-}
-
-Task<Result<>> CatchUpPass::fetch_page(wire::TrafficClass traffic_class, engine::ExtentData& page) {
-  const auto [range, sequence] = get_copied_sequence(next_offset_);
-  CO_ASSIGN_OR_RETURN(const auto reply, co_await read_export_page(next_offset_, sequence, traffic_class));
-  CO_ASSIGN_OR_RETURN(page, decode_page(reply));
-  record_source_position(page, reply.message.committed());
-  next_offset_ = std::min(reply.message.next_offset(), range.end());
-  cost_ += compute_page_cost(page);
-||||||| 3101ec1
-  CO_ASSIGN_OR_RETURN(page, decode_page(reply));
-  next_offset_ = std::min(reply.message.next_offset(), range.end());
-  cost_ += compute_page_cost(page);
-=======
->>>>>>> f59c5a9
   co_return {};
 }
 
@@ -433,23 +299,6 @@ Task<Result<>> CatchUpPass::write_page(wire::TrafficClass traffic_class, engine:
              get_stored_source_position() < source_position_) {
     *cursor.mutable_source_position() = wire::encode_position(source_position_);
     replica_.set_copy_cursor(cursor);
-  }
-<<<<<<< released
-  const uint64_t cost = compute_page_cost(page);
-  CO_RETURN_IF_ERROR(co_await context_.credits.acquire_page_credit(source_.name(), traffic_class, cost));
-  Semaphore::Permit permit;
-  if (is_bulk_class(traffic_class)) {
-    permit = co_await context_.page_write_mutex.acquire();
-||||||| 3101ec1
-  const uint64_t cost = compute_page_cost(page);
-  CO_RETURN_IF_ERROR(co_await context_.credits.acquire_credit(source_.name(), traffic_class, cost));
-  Semaphore::Permit permit;
-  if (is_bulk_class(traffic_class)) {
-    permit = co_await context_.page_write_mutex.acquire();
-=======
-  if (has_lost_extent(page.extents)) {
-    replica_.record_lost_extents();
->>>>>>> f59c5a9
   }
   context_.statistics.catch_up_bytes += get_total_size(page.payload);
   co_return co_await run_with_timeout(import_->add_page(std::move(page), traffic_class), kDeviceTimeout,
@@ -484,26 +333,19 @@ void CatchUpPass::store_cursor(uint64_t offset) {
     CopyCursor cursor;
     cursor.set_applied_sequence(applied_sequence_);
     cursor.set_offset(offset);
-<<<<<<< released
-    cursor.set_sequence(snapshot_.committed().sequence());
-    *cursor.mutable_source_position() = wire::encode_position(source_position_);
-||||||| 3101ec1
-    cursor.set_sequence(snapshot_.committed().sequence());
-=======
     cursor.set_sequence(export_.get_snapshot().committed().sequence());
->>>>>>> f59c5a9
+    *cursor.mutable_source_position() = wire::encode_position(source_position_);
     replica_.set_copy_cursor(cursor);
   }
 }
 
-<<<<<<< released
 Task<Result<>> CatchUpPass::discard_forked_data(const AppliedHistory& history,
                                                 wire::TrafficClass traffic_class) {
   const wire::Position applied = replica_.get_log().applied;
   // A finished copy, too, may have versions that are newer than its position.
   const wire::Position copied = std::max(applied, get_stored_source_position());
   // The source's tail may need this replica to commit, which refuses it while it has those versions.
-  const wire::Position last = wire::decode_position(snapshot_.last());
+  const wire::Position last = wire::decode_position(export_.get_snapshot().last());
   const bool blocks_tail = copied != applied && last > copied && are_on_different_branches(copied, last);
   // The copy drops a tail that it cannot place in the history, also if nothing is applied.
   const bool has_forgotten_tail = history.has_forgotten_position(replica_.get_log().get_last_position());
@@ -518,7 +360,7 @@ Task<Result<>> CatchUpPass::discard_forked_data(const AppliedHistory& history,
     CO_RETURN_IF_ERROR(co_await save_lost_writes(context_, log_id_, history));
   }
   if (replica_.get_log().get_last_position().sequence > 0) {
-    CO_RETURN_IF_ERROR(co_await preserve_intact_copies(traffic_class));
+    CO_RETURN_IF_ERROR(co_await preserve_intact_copies(context_, replica_, export_, traffic_class));
   }
   if (replica_.get_log().applied != applied) {
     co_return make_error(ErrorCode::kUnavailable, "replica has changed during the transfer: log_id={}",
@@ -528,115 +370,20 @@ Task<Result<>> CatchUpPass::discard_forked_data(const AppliedHistory& history,
     log_error(
         "replica has applied records that a later epoch lost, and is copied anew: log_id={} position=({}, "
         "{}) source={}",
-        log_id_, applied.epoch, applied.sequence, source_.name());
+        log_id_, applied.epoch, applied.sequence, export_.get_source().name());
     ++context_.statistics.divergent_range_count;
   } else {
     log_warning(
         "replica is older than the epochs that its source remembers, and is copied anew: log_id={} "
         "position=({}, {}) source={}",
-        log_id_, applied.epoch, applied.sequence, source_.name());
+        log_id_, applied.epoch, applied.sequence, export_.get_source().name());
   }
   replica_.discard_data();
   co_return {};
-}
-
-Task<Result<>> CatchUpPass::preserve_intact_copies(wire::TrafficClass traffic_class) {
-  CO_ASSIGN_OR_RETURN(const auto lost_extents, co_await list_lost_extents(kWholeDisk, traffic_class));
-  std::vector<engine::VersionedExtent> remaining_extents;
-  for (const engine::VersionedExtent& lost : lost_extents) {
-    if (lost.sequence <= replica_.get_log().get_last_position().sequence) {
-      CO_RETURN_IF_ERROR(co_await request_salvage(lost.range));
-      CO_ASSIGN_OR_RETURN(const auto extents, co_await list_lost_extents(lost.range, traffic_class));
-      remaining_extents.insert(remaining_extents.end(), extents.begin(), extents.end());
-    }
-  }
-  CO_ASSIGN_OR_RETURN(const auto path,
-                      co_await save_intact_copies(context_, log_id_, std::move(remaining_extents)));
-  if (path) {
-    log_error("saved sectors of which the source has no intact copy: log_id={} path={}", log_id_, *path);
-  }
-  co_return {};
-}
-
-Task<Result<>> CatchUpPass::request_salvage(ByteRange range) {
-  const std::vector<wire::StorageServer> servers = wire::list_servers(replica_.get_attributes().membership());
-  const auto local_server = std::ranges::find(servers, context_.server_id, &wire::StorageServer::server_id);
-  // A learner does not know its own address.
-  if (local_server == servers.end()) {
-    co_return {};
-  }
-  wire::SalvageRequest request;
-  request.set_log_id(log_id_);
-  *request.mutable_source() = *local_server;
-  while (range.length > 0) {
-    request.set_offset(range.offset);
-    request.set_length(range.length);
-    const auto reply =
-        co_await context_.call_peer(source_, log_id_, wire::kSalvage, request, wire::TRAFFIC_CLASS_REPAIR);
-    if (!reply) {
-      const ErrorCode code = reply.error().code;
-      const bool is_earlier_release =
-          code == ErrorCode::kProtocolError || code == ErrorCode::kPermissionDenied;
-      co_return is_earlier_release ? Result<>() : Failure(reply.error());
-    }
-    range = make_range(std::max(reply->message.next_offset(), range.offset + kSectorSize), range.end());
-  }
-  co_return {};
-}
-
-Task<Result<std::vector<engine::VersionedExtent>>> CatchUpPass::list_lost_extents(
-    ByteRange range, wire::TrafficClass traffic_class) {
-  std::vector<engine::VersionedExtent> lost_extents;
-  for (uint64_t offset = range.offset; offset < range.end();) {
-    CO_ASSIGN_OR_RETURN(const auto reply, co_await read_export_page(offset, 0, traffic_class));
-    CO_ASSIGN_OR_RETURN(auto extents, decode_page_extents(reply.message));
-    for (engine::VersionedExtent& extent : extents) {
-      extent.range = intersect_ranges(extent.range, range);
-      if (extent.kind == ExtentKind::kLost && extent.range.length > 0) {
-        lost_extents.push_back(extent);
-      }
-    }
-    offset = reply.message.next_offset();
-  }
-  co_return std::move(lost_extents);
 }
 
 wire::Position CatchUpPass::get_stored_source_position() const {
   return wire::decode_position(replica_.get_attributes().copy_cursor().source_position());
 }
 
-void CatchUpPass::record_source_position(const engine::ExtentData& page, const wire::LogPosition& position) {
-  const auto is_newer = [&](const auto& extent) { return extent.sequence > source_position_.sequence; };
-  if (std::ranges::any_of(page.extents, is_newer)) {
-    source_position_ = std::max(source_position_, wire::decode_position(position));
-  }
-}
-
-||||||| 3101ec1
-Task<Result<std::vector<engine::Record>>> CatchUpPass::fetch_tail() {
-  std::vector<engine::Record> tail;
-  wire::Position previous = wire::decode_position(snapshot_.committed());
-  const wire::Position last = wire::decode_position(snapshot_.last());
-  while (previous != last) {
-    wire::ReadExportTailRequest request;
-    request.set_export_id(snapshot_.export_id());
-    request.set_first_sequence(previous.sequence + 1);
-    CO_ASSIGN_OR_RETURN(const auto reply, co_await context_.call_peer(source_, log_id_, wire::kReadExportTail,
-                                                                      request, wire::TRAFFIC_CLASS_GUEST));
-    CO_ASSIGN_OR_RETURN(
-        auto records,
-        decode_records(reply.message.records(), concatenate_buffers(reply.payload), previous, last.epoch));
-    if (records.empty()) {
-      co_return make_error(ErrorCode::kProtocolError,
-                           "exported tail ends early: sequence={} expected_sequence={}", previous.sequence,
-                           last.sequence);
-    }
-    previous = records.back().header.position;
-    std::ranges::move(records, std::back_inserter(tail));
-  }
-  co_return std::move(tail);
-}
-
-=======
->>>>>>> f59c5a9
 }  // namespace handoff::storage

@@ -94,19 +94,11 @@ Task<Result<>> CatchUpService::run_transfer(wire::CatchUpRequest request) {
   // Of the pass that had previous_cost.
   bool was_unpaced = false;
   for (int pass_count = 0; pass_count < kMaxPassCount && previous_cost >= kShortPassCost; ++pass_count) {
-<<<<<<< released
-    // A saturated source would otherwise fail the passes without credit, and a rebuild would start over.
-    const bool can_wait = transfer.urgency == wire::CATCH_UP_URGENCY_NONE && pass_count > 0;
-    CatchUpPass pass(context_, *replicas_.find_entry(transfer.log_id), transfer.log_id, transfer.source,
+    // A saturated source would otherwise fail the passes in the guest class, and a rebuild would start over.
+    const bool can_wait = request.urgency() == wire::CATCH_UP_URGENCY_NONE && pass_count > 0;
+    CatchUpPass pass(context_, *replicas_.find_entry(log_id), request.source(),
                      can_wait ? wire::TRAFFIC_CLASS_REPAIR : wire::TRAFFIC_CLASS_GUEST);
     CO_RETURN_IF_ERROR(co_await pass.begin_export(transfer.traffic_class));
-||||||| 3101ec1
-    CatchUpPass pass(context_, *replicas_.find_entry(transfer.log_id), transfer.log_id, transfer.source);
-    CO_RETURN_IF_ERROR(co_await pass.begin_export());
-=======
-    CatchUpPass pass(context_, *replicas_.find_entry(log_id), log_id, request.source());
-    CO_RETURN_IF_ERROR(co_await pass.begin_export());
->>>>>>> f59c5a9
     auto result = co_await run_pass(transfer, pass);
     const bool is_full = !result && result.error().code == ErrorCode::kNoSpace;
     const Result<> discarded = is_full ? co_await pass.copy_discards() : Result<>();
@@ -117,18 +109,12 @@ Task<Result<>> CatchUpService::run_transfer(wire::CatchUpRequest request) {
       co_await acquire_long_permit(transfer);
       continue;
     }
-<<<<<<< released
     // The log is written faster than this server can copy, so further passes would only delay other logs.
     if (was_unpaced && *cost >= previous_cost - previous_cost / 8) {
       break;
     }
     was_unpaced = transfer.traffic_class == wire::TRAFFIC_CLASS_GUEST;
-    // The log is written too fast for the repair share: pacing would never converge.
-||||||| 3101ec1
-    // The log is written too fast for the repair share: pacing would never converge.
-=======
     // The log is written too fast for the share of this class, so the passes would never converge.
->>>>>>> f59c5a9
     if (*cost > previous_cost / 2) {
       transfer.traffic_class = transfer.traffic_class == wire::TRAFFIC_CLASS_REPAIR
                                    ? wire::TRAFFIC_CLASS_WRITEBACK
@@ -138,16 +124,8 @@ Task<Result<>> CatchUpService::run_transfer(wire::CatchUpRequest request) {
   }
   transfer.permit.reset();
   // A learner is about to replace a member, which may be the last one with a version that the source lacks.
-<<<<<<< released
-  if (Replica& replica = *replicas_.find_entry(transfer.log_id); !replica.is_member()) {
-    CO_RETURN_IF_ERROR(co_await verifier_.verify_replica(replica));
-||||||| 3101ec1
-  if (Replica& replica = *replicas_.find_entry(transfer.log_id); !replica.is_member()) {
-    co_return co_await verifier_.verify_replica(replica);
-=======
   if (Replica& replica = *replicas_.find_entry(log_id); !replica.is_member()) {
-    co_return co_await verifier_.verify_replica(replica);
->>>>>>> f59c5a9
+    CO_RETURN_IF_ERROR(co_await verifier_.verify_replica(replica));
   }
   co_return {};
 }

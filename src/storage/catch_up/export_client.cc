@@ -8,8 +8,8 @@ namespace handoff::storage {
 Task<Result<>> ExportClient::begin_export() {
   wire::BeginExportRequest request;
   request.set_log_id(log_id_);
-  CO_ASSIGN_OR_RETURN(auto reply, co_await context_.call_peer(source_, log_id_, wire::kBeginExport, request,
-                                                              wire::TRAFFIC_CLASS_GUEST));
+  CO_ASSIGN_OR_RETURN(
+      auto reply, co_await context_.call_peer(source_, log_id_, wire::kBeginExport, request, timeout_class_));
   snapshot_ = std::move(reply.message);
   co_return {};
 }
@@ -27,24 +27,27 @@ AppliedHistory ExportClient::get_history() const {
   return {wire::decode_position(snapshot_.committed()), wire::decode_positions(snapshot_.epoch_ends())};
 }
 
-Task<Result<engine::LogPage>> ExportClient::read_page(engine::PageQuery query,
-                                                      wire::TrafficClass traffic_class) {
+Task<Result<ExportPage>> ExportClient::read_page(engine::PageQuery query, wire::TrafficClass traffic_class,
+                                                 VersionScope scope) {
   wire::ReadExportPageRequest request;
   request.set_export_id(snapshot_.export_id());
   request.set_after_sequence(query.after_sequence);
   request.set_offset(query.range.offset);
   request.set_length(query.range.length);
   request.set_traffic_class(traffic_class);
+  request.set_includes_unapplied_versions(scope == VersionScope::kAll);
   request.set_omits_data(query.max_data_size == 0);
   request.set_max_data_size(request.omits_data() ? context_.engine.get_batch_target_size()
                                                  : query.max_data_size);
-  CO_ASSIGN_OR_RETURN(const auto reply, co_await context_.call_peer(source_, log_id_, wire::kReadExportPage,
-                                                                    request, traffic_class));
+  CO_ASSIGN_OR_RETURN(const auto reply,
+                      co_await context_.call_peer(source_, log_id_, wire::kReadExportPage, request,
+                                                  std::max(traffic_class, timeout_class_)));
   if (reply.message.next_offset() <= request.offset()) {
     co_return make_error(ErrorCode::kProtocolError, "export made no progress: offset={} next_offset={}",
                          request.offset(), reply.message.next_offset());
   }
-  engine::LogPage page{.next_offset = std::min(reply.message.next_offset(), query.range.end())};
+  ExportPage page{{.next_offset = std::min(reply.message.next_offset(), query.range.end())},
+                  wire::decode_position(reply.message.committed())};
   if (request.omits_data() && reply.payload.empty()) {
     CO_ASSIGN_OR_RETURN(page.data.extents, decode_page_extents(reply.message));
   } else {

@@ -53,36 +53,14 @@ Task<Result<rpc::Reply<wire::ExtentPage>>> ExportService::handle_read_page(
     co_return make_error(ErrorCode::kNotFound, "replica was dropped during its export: log_id={}",
                          source.log_id);
   }
-<<<<<<< released
-  engine::LogPage page{.next_offset = kMaxDiskSize};
-  if (request.after_sequence() < position.sequence || request.includes_unapplied_versions()) {
-    const engine::PageQuery query{make_range(request.offset(), kMaxDiskSize), request.after_sequence(),
-                                  std::max(request.max_data_size(), kBlockSize)};
-||||||| 3101ec1
-  engine::LogPage page{.next_offset = kMaxDiskSize};
-  if (request.after_sequence() < position.sequence) {
-    const engine::PageQuery query{make_range(request.offset(), kMaxDiskSize), request.after_sequence(),
-                                  std::max(request.max_data_size(), kBlockSize)};
-=======
   engine::LogPage page{.next_offset = range.end()};
-  if (request.after_sequence() < position.sequence) {
+  if (request.after_sequence() < position.sequence || request.includes_unapplied_versions()) {
     const engine::PageQuery query{range, Sequence(request.after_sequence()),
                                   request.omits_data() ? 0 : std::max(request.max_data_size(), kBlockSize),
                                   request.traffic_class()};
->>>>>>> f59c5a9
     CO_ASSIGN_OR_RETURN(page, co_await context_.engine.read_page(source.log_id, query));
   }
   scrubber_.repair_lost_extents(source.log_id, page.data.extents);
-<<<<<<< released
-  // The cost is known only now, so the credit delays the peer's next request.
-  const uint64_t cost = compute_page_cost(page.data);
-  CO_RETURN_IF_ERROR(co_await context_.credits.acquire_page_credit({}, request.traffic_class(), cost));
-||||||| 3101ec1
-  // The cost is known only now, so the credit delays the peer's next request.
-  const uint64_t cost = compute_page_cost(page.data);
-  CO_RETURN_IF_ERROR(co_await context_.credits.acquire_credit({}, request.traffic_class(), cost));
-=======
->>>>>>> f59c5a9
   rpc::Reply<wire::ExtentPage> reply = encode_page(std::move(page.data));
   reply.message.set_next_offset(page.next_offset);
   *reply.message.mutable_committed() =

@@ -1,10 +1,9 @@
 #include "storage/catch_up/exported_tail.h"
 
 #include "base/common/ranges.h"
+#include "protocol/extents.h"
+#include "storage/catch_up/export_client.h"
 #include "storage/engine/format/record_format.h"
-#include "storage/messages/peer_methods.h"
-#include "storage/messages/record_codec.h"
-#include "storage/scrub/page_comparison.h"
 
 namespace handoff::storage {
 namespace {
@@ -50,13 +49,7 @@ void fill_lost_extents(engine::Record& record, const engine::ExtentData& copy) {
 }
 
 // For a peer that has applied the record. A sector that it has overwritten since stays lost.
-Task<Result<>> restore_from_pages(ShardContext& context, uint64_t log_id, wire::StorageServer peer,
-                                  uint64_t export_id, engine::Record& record) {
-  wire::ReadExportPageRequest request;
-  request.set_export_id(export_id);
-  request.set_after_sequence(record.header.position.sequence - 1);
-  request.set_traffic_class(wire::TRAFFIC_CLASS_GUEST);
-  request.set_max_data_size(wire::kMaxRecordPayloadSize);
+Task<Result<>> restore_from_pages(ExportClient& peer, engine::Record& record) {
   for (uint64_t offset = 0;;) {
     const auto lost = std::ranges::find_if(record.header.extents, [&](const Extent& extent) {
       return extent.kind == ExtentKind::kLost && extent.range.end() > offset;
@@ -64,26 +57,19 @@ Task<Result<>> restore_from_pages(ShardContext& context, uint64_t log_id, wire::
     if (lost == record.header.extents.end()) {
       co_return {};
     }
-    request.set_offset(std::max(offset, lost->range.offset));
-    CO_ASSIGN_OR_RETURN(const auto reply, co_await context.call_peer(peer, log_id, wire::kReadExportPage,
-                                                                     request, request.traffic_class()));
-    offset = reply.message.next_offset();
-    if (offset <= request.offset()) {
-      co_return make_error(ErrorCode::kProtocolError, "export made no progress: offset={} next_offset={}",
-                           request.offset(), offset);
-    }
-    CO_ASSIGN_OR_RETURN(const engine::ExtentData page, decode_page(reply));
-    fill_lost_extents(record, page);
+    const engine::PageQuery query{make_range(std::max(offset, lost->range.offset), kMaxDiskSize),
+                                  record.header.position.sequence - 1, wire::kMaxRecordPayloadSize};
+    CO_ASSIGN_OR_RETURN(const ExportPage page, co_await peer.read_page(query, wire::TRAFFIC_CLASS_GUEST));
+    offset = page.next_offset;
+    fill_lost_extents(record, page.data);
   }
 }
 
-Task<Result<>> restore_from_export(ShardContext& context, uint64_t log_id, wire::StorageServer peer,
-                                   wire::BeginExportResponse snapshot, std::vector<engine::Record>& tail) {
-  const AppliedHistory history{wire::decode_position(snapshot.committed()),
-                               wire::decode_positions(snapshot.epoch_ends())};
-  CO_ASSIGN_OR_RETURN(const auto copies, co_await fetch_exported_tail(context, log_id, peer, snapshot));
+Task<Result<>> restore_from_export(ExportClient& peer, std::vector<engine::Record>& tail) {
+  const AppliedHistory history = peer.get_history();
+  CO_ASSIGN_OR_RETURN(const auto copies, co_await peer.read_tail());
   for (engine::Record& record : tail) {
-    if (!has_lost_extent(record)) {
+    if (!has_lost_data(record)) {
       continue;
     }
     const auto copy = std::ranges::find(copies, record.header.position,
@@ -91,7 +77,7 @@ Task<Result<>> restore_from_export(ShardContext& context, uint64_t log_id, wire:
     if (copy != copies.end()) {
       fill_lost_extents(record, {engine::get_versioned_extents(copy->header), {copy->payload}});
     } else if (history.includes_position(record.header.position)) {
-      CO_RETURN_IF_ERROR(co_await restore_from_pages(context, log_id, peer, snapshot.export_id(), record));
+      CO_RETURN_IF_ERROR(co_await restore_from_pages(peer, record));
     }
   }
   co_return {};
@@ -99,64 +85,21 @@ Task<Result<>> restore_from_export(ShardContext& context, uint64_t log_id, wire:
 
 }  // namespace
 
-// A source without the field has no epoch ends if version 0.1 wrote all of its records.
-uint64_t get_legacy_sequence(const wire::BeginExportResponse& snapshot) {
-  if (snapshot.has_legacy_sequence()) {
-    return snapshot.legacy_sequence();
-  }
-  return snapshot.epoch_ends().empty() ? snapshot.committed().sequence() : 0;
-}
-
-bool has_lost_extent(const engine::Record& record) {
-  return std::ranges::count(record.header.extents, ExtentKind::kLost, &Extent::kind) > 0;
-}
-
-Task<Result<std::vector<engine::Record>>> fetch_exported_tail(ShardContext& context, uint64_t log_id,
-                                                              wire::StorageServer source,
-                                                              wire::BeginExportResponse snapshot) {
-  std::vector<engine::Record> tail;
-  wire::Position previous = wire::decode_position(snapshot.committed());
-  const wire::Position last = wire::decode_position(snapshot.last());
-  while (previous != last) {
-    wire::ReadExportTailRequest request;
-    request.set_export_id(snapshot.export_id());
-    request.set_first_sequence(previous.sequence + 1);
-    CO_ASSIGN_OR_RETURN(const auto reply, co_await context.call_peer(source, log_id, wire::kReadExportTail,
-                                                                     request, wire::TRAFFIC_CLASS_GUEST));
-    CO_ASSIGN_OR_RETURN(
-        auto records,
-        decode_records(reply.message.records(), concatenate_buffers(reply.payload), previous, last.epoch));
-    if (records.empty()) {
-      co_return make_error(ErrorCode::kProtocolError,
-                           "exported tail ends early: sequence={} expected_sequence={}", previous.sequence,
-                           last.sequence);
-    }
-    previous = records.back().header.position;
-    std::ranges::move(records, std::back_inserter(tail));
-  }
-  co_return std::move(tail);
-}
+bool has_lost_data(const engine::Record& record) { return has_lost_extent(record.header.extents); }
 
 Task<Result<>> restore_tail(ShardContext& context, const Replica& replica, wire::StorageServer source,
                             std::vector<engine::Record>& tail) {
-  const uint64_t log_id = replica.get_log_id();
-  wire::BeginExportRequest request;
-  request.set_log_id(log_id);
   for (const wire::StorageServer& peer : wire::list_servers(replica.get_attributes().membership())) {
     if (peer.server_id() == context.server_id || peer.server_id() == source.server_id() ||
-        std::ranges::none_of(tail, has_lost_extent)) {
+        std::ranges::none_of(tail, has_lost_data)) {
       continue;
     }
-    const auto begun =
-        co_await context.call_peer(peer, log_id, wire::kBeginExport, request, wire::TRAFFIC_CLASS_GUEST);
-    if (!begun) {
-      continue;
+    ExportClient client(context, replica.get_log_id(), peer, wire::TRAFFIC_CLASS_GUEST);
+    if (co_await client.begin_export()) {
+      // After an error, the export expires.
+      CO_RETURN_IF_ERROR(co_await restore_from_export(client, tail));
+      co_await client.end_export();
     }
-    // After an error, the export expires.
-    CO_RETURN_IF_ERROR(co_await restore_from_export(context, log_id, peer, begun->message, tail));
-    wire::EndExportRequest end;
-    end.set_export_id(begun->message.export_id());
-    std::ignore = co_await context.call_peer(peer, log_id, wire::kEndExport, end, wire::TRAFFIC_CLASS_GUEST);
   }
   co_return {};
 }

@@ -29,7 +29,7 @@ Task<Result<>> append_to_file(File& file, BufferList buffers) {
   co_return co_await file.write_at(size, std::move(buffers));
 }
 
-Task<Result<>> write_extents(ShardContext& context, uint64_t log_id, std::vector<engine::PageQuery> queries,
+Task<Result<>> write_extents(ShardContext& context, LogId log_id, std::vector<engine::PageQuery> queries,
                              std::string path) {
   FileSystem& file_system = context.runtime.get_file_system();
   constexpr OpenOptions kOptions{.create = true, .truncate = true};
@@ -49,7 +49,7 @@ Task<Result<>> write_extents(ShardContext& context, uint64_t log_id, std::vector
   co_return co_await file_system.sync_directory(context.directory);
 }
 
-Task<Result<std::string>> save_extents(ShardContext& context, uint64_t log_id, std::string name,
+Task<Result<std::string>> save_extents(ShardContext& context, LogId log_id, std::string name,
                                        std::vector<engine::PageQuery> queries) {
   const wire::Position applied = context.engine.find_log(log_id)->applied;
   std::string path =
@@ -67,7 +67,7 @@ Task<Result<std::string>> save_extents(ShardContext& context, uint64_t log_id, s
 
 }  // namespace
 
-Task<Result<>> save_lost_writes(ShardContext& context, uint64_t log_id, const AppliedHistory& history) {
+Task<Result<>> save_lost_writes(ShardContext& context, LogId log_id, const AppliedHistory& history) {
   const engine::LogState& log = *context.engine.find_log(log_id);
   const uint64_t sequence = history.includes_position(log.applied)
                                 ? log.applied.sequence
@@ -89,7 +89,7 @@ Task<Result<std::set<uint64_t>>> list_logs_with_lost_writes(FileSystem& file_sys
   CO_ASSIGN_OR_RETURN(const auto names, co_await file_system.list_directory(std::move(directory)));
   std::set<uint64_t> log_ids;
   for (const std::string& name : names) {
-    uint64_t log_id = 0;
+    LogId log_id = 0;
     if (name.starts_with(kLostWritesName) && name.ends_with(".data")) {
       std::from_chars(name.data() + kLostWritesName.size() + 1, name.data() + name.size(), log_id);
       log_ids.insert(log_id);
@@ -99,7 +99,7 @@ Task<Result<std::set<uint64_t>>> list_logs_with_lost_writes(FileSystem& file_sys
 }
 
 Task<Result<std::optional<std::string>>> save_intact_copies(
-    ShardContext& context, uint64_t log_id, std::vector<engine::VersionedExtent> lost_extents) {
+    ShardContext& context, LogId log_id, std::vector<engine::VersionedExtent> lost_extents) {
   std::vector<engine::PageQuery> queries;
   for (const engine::VersionedExtent& lost : lost_extents) {
     for (ByteRange range = lost.range; range.length > 0;) {

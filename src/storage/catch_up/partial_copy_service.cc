@@ -101,7 +101,7 @@ Task<Result<wire::ResolvePartialCopyResponse>> PartialCopyService::inspect_versi
   co_return response;
 }
 
-Task<Result<wire::ResolvePartialCopyResponse>> PartialCopyService::list_lost_ranges(uint64_t log_id,
+Task<Result<wire::ResolvePartialCopyResponse>> PartialCopyService::list_lost_ranges(LogId log_id,
                                                                                     uint64_t offset) {
   wire::ResolvePartialCopyResponse response;
   const auto add_lost_ranges = [&](const std::vector<engine::VersionedExtent>& extents) {

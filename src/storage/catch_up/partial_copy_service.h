@@ -18,7 +18,7 @@ class PartialCopyService {
  private:
   Task<Result<wire::ResolvePartialCopyResponse>> inspect_versions(const Replica& replica, uint64_t offset,
                                                                   uint64_t after_sequence);
-  Task<Result<wire::ResolvePartialCopyResponse>> list_lost_ranges(uint64_t log_id, uint64_t offset);
+  Task<Result<wire::ResolvePartialCopyResponse>> list_lost_ranges(LogId log_id, uint64_t offset);
   Result<> apply_first_record(Replica& replica);
   // Returns the offset from which to continue.
   Task<Result<uint64_t>> lower_versions(Replica& replica, uint64_t offset);

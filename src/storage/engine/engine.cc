@@ -56,7 +56,7 @@ class LogStructuredEngine final : public Engine {
     return log_ids;
   }
 
-  bool has_dropped_mutation(uint64_t log_id) const override { return state_.torn_log_ids.contains(log_id); }
+  bool has_dropped_mutation(LogId log_id) const override { return state_.torn_log_ids.contains(log_id); }
 
   void set_attributes(LogId log_id, std::string attributes) override {
     HANDOFF_CHECK(log_id != kBackgroundStreamId, "log_id={} is reserved", log_id);
@@ -66,17 +66,9 @@ class LogStructuredEngine final : public Engine {
   Result<> append_record(LogId log_id, Record record, wire::TrafficClass traffic_class) override {
     OpenLog& log = get_log(log_id);
     RETURN_IF_ERROR(state_.status);
-<<<<<<< released
-    RETURN_IF_ERROR(validate_record(record, log.get_state().get_last_position().sequence + 1));
-    RETURN_IF_ERROR(admission_.admit_data(log_id, record.payload.size(), SpaceLevel::kExhausted));
-||||||| 3101ec1
-    RETURN_IF_ERROR(validate_record(record, log.get_state().get_last_position().sequence + 1));
-    RETURN_IF_ERROR(admission_.admit_data(record.payload.size(), SpaceLevel::kExhausted));
-=======
     RETURN_IF_ERROR(validate_record(record, Sequence(log.get_state().get_last_position().sequence + 1)));
-    RETURN_IF_ERROR(admission_.admit_data(record.payload.size(), SpaceLevel::kExhausted));
+    RETURN_IF_ERROR(admission_.admit_data(log_id, record.payload.size(), SpaceLevel::kExhausted));
     defragmenter_.record_writes(log_id, record.header.extents);
->>>>>>> f59c5a9
     log.append_record(std::move(record), traffic_class);
     return {};
   }

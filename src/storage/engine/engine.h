@@ -48,7 +48,7 @@ class Engine {
 
   // Whether the recovery dropped a mutation of the log with a last batch whose payload failed its checksum.
   // That batch was torn, or else durable and then corrupted.
-  virtual bool has_dropped_mutation(uint64_t log_id) const = 0;
+  virtual bool has_dropped_mutation(LogId log_id) const = 0;
 
   // Mutations. set_attributes creates the log; for the others, its existence is a precondition.
   virtual void set_attributes(LogId log_id, std::string attributes) = 0;

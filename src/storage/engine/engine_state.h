@@ -32,7 +32,7 @@ struct EngineState : EngineContext {
   SegmentPool segments{*this, std::min(options.max_segment_size, 2 * wire::kMaxRecordPayloadSize)};
   LogWriter writer{*this, segments};
   MapUsageTable map_usage;
-  std::set<uint64_t> torn_log_ids;
+  std::set<LogId> torn_log_ids;
 };
 
 // Factors for is_index_backlog_below. Idle-time work and bulk traffic stop first, so that they delay nothing

@@ -81,14 +81,8 @@ Result<> append_result(ExtentData& data, VersionedExtent extent, Result<Buffer> 
 // Returns the data of `extents`, with lost extents for the damaged blocks, or without should_split, for the
 // extents that have such a block. Appends to corrupt_blocks, unless that is null.
 Task<Result<ExtentData>> read_intact_data(EngineState& engine, std::span<const StoredExtent> extents,
-<<<<<<< released
-                                          bool should_split = true,
+                                          wire::TrafficClass traffic_class, bool should_split = true,
                                           std::vector<CorruptBlock>* corrupt_blocks = nullptr) {
-||||||| 3101ec1
-                                          bool should_split = true) {
-=======
-                                          wire::TrafficClass traffic_class, bool should_split = true) {
->>>>>>> f59c5a9
   ExtentData data;
   std::vector<Result<Buffer>> results = co_await read_each_extent(engine, extents, traffic_class);
   for (size_t index = 0; index < extents.size(); ++index) {
@@ -172,15 +166,9 @@ Task<Result<LogPage>> read_log_page(EngineState& engine, const StoredLog& log, P
   LogPage page{{.extents = {scan.extents.begin(), scan.extents.end()}}, scan.end_offset};
   // Lost extents split their neighbors, so a shorter prefix may be needed to stay within the limit.
   for (std::span<const StoredExtent> extents = scan.extents; has_payload;) {
-<<<<<<< released
     page.corrupt_blocks.clear();
-    CO_ASSIGN_OR_RETURN(
-        page.data, co_await read_intact_data(engine, extents, /*should_split=*/true, &page.corrupt_blocks));
-||||||| 3101ec1
-    CO_ASSIGN_OR_RETURN(page.data, co_await read_intact_data(engine, extents));
-=======
-    CO_ASSIGN_OR_RETURN(page.data, co_await read_intact_data(engine, extents, query.traffic_class));
->>>>>>> f59c5a9
+    CO_ASSIGN_OR_RETURN(page.data, co_await read_intact_data(engine, extents, query.traffic_class,
+                                                             /*should_split=*/true, &page.corrupt_blocks));
     if (page.data.extents.size() <= wire::kMaxRecordExtentCount) {
       break;
     }

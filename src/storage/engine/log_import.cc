@@ -100,17 +100,9 @@ class LogImport final : public Import {
       RETURN_IF_ERROR(validate_record(record, ++sequence));
       data_size += record.payload.size();
     }
-<<<<<<< released
     RETURN_IF_ERROR(
         target_.admission.admit_data(target_.log.get_log_id(), data_size, SpaceLevel::kExhausted));
-    target_.log.install_import(target_.core.runtime.generate_random() | 1, std::move(source));
-||||||| 3101ec1
-    RETURN_IF_ERROR(target_.admission.admit_data(data_size, SpaceLevel::kExhausted));
-    target_.log.install_import(target_.core.runtime.generate_random() | 1, std::move(source));
-=======
-    RETURN_IF_ERROR(target_.admission.admit_data(data_size, SpaceLevel::kExhausted));
     target_.log.install_import(target_.engine.runtime.generate_random() | 1, std::move(source));
->>>>>>> f59c5a9
     return {};
   }
 

@@ -14,7 +14,8 @@ constexpr uint64_t kSearchWindowSize =
     kMaxUnsyncedBatchCount * (flow::kMaxBatchSize + wire::kMaxRecordPayloadSize);
 
 // Applies the batches after a checkpoint. A batch can be torn unless the header of a later one proves that it
-// was durable. No batch after a torn one was acknowledged.
+// was durable. No batch after a torn one was acknowledged, but corruption of an acknowledged batch looks the
+// same, so the logs of every dropped batch are recorded.
 class LogReplay {
  public:
   LogReplay(EngineState& engine, LogHead head) : engine_(engine), head_(head) {}
@@ -40,12 +41,15 @@ class LogReplay {
           get_segment_offset(end.address), unproven_number);
     }
     CO_RETURN_IF_ERROR(apply_proven_batches(unproven_number));
-    for (const StoredBatch& batch : unproven_batches_) {
-      CO_ASSIGN_OR_RETURN(const bool is_intact, co_await sync_unless_torn(batch));
+    for (; !unproven_batches_.empty(); unproven_batches_.pop_front()) {
+      CO_ASSIGN_OR_RETURN(const bool is_intact, co_await sync_unless_torn(unproven_batches_.front()));
       if (!is_intact) {
         break;
       }
-      CO_RETURN_IF_ERROR(apply_batch(batch));
+      CO_RETURN_IF_ERROR(apply_batch(unproven_batches_.front()));
+    }
+    for (const StoredBatch& batch : unproven_batches_) {
+      record_dropped_batch(batch);
     }
     co_return head_;
   }
@@ -95,24 +99,21 @@ class LogReplay {
       checksums.insert(checksums.end(), operation.checksums().begin(), operation.checksums().end());
     }
     if (!verify_blocks(blocks.as_span().subspan(header.get_prefix_size()), checksums)) {
-<<<<<<< released
-      for (const format::Operation& operation : batch.list.operations()) {
-        if (!operation.has_rewrite()) {
-          engine_.torn_log_ids.insert(operation.log_id());
-        }
-      }
-      co_return {};
-||||||| 3101ec1
-      co_return {};
-=======
       co_return false;
->>>>>>> f59c5a9
     }
     // The batch may be readable without being durable, if its sync never ran or failed.
     const std::shared_ptr<File> file = engine_.segments.find_segment(get_segment_id(header.address))->file;
     CO_RETURN_IF_ERROR(co_await file->write_at(get_segment_offset(header.address), {blocks}));
     CO_RETURN_IF_ERROR(co_await file->sync_data());
     co_return true;
+  }
+
+  void record_dropped_batch(const StoredBatch& batch) {
+    for (const format::Operation& operation : batch.list.operations()) {
+      if (!operation.has_rewrite()) {
+        engine_.torn_log_ids.emplace(operation.log_id());
+      }
+    }
   }
 
   Result<> apply_batch(const StoredBatch& batch) {

@@ -62,7 +62,7 @@ std::vector<ByteRange> DamagedRanges::list_ranges(LogId log_id) const {
   return ranges;
 }
 
-std::optional<ByteRange> DamagedRanges::find_span(uint64_t log_id) const {
+std::optional<ByteRange> DamagedRanges::find_span(LogId log_id) const {
   const auto first = offsets_.lower_bound({log_id, 0});
   const auto end = offsets_.upper_bound({log_id, UINT64_MAX});
   return first == end ? std::nullopt : std::optional(make_range(first->second, std::prev(end)->first.second));

@@ -20,7 +20,7 @@ class DamagedRanges {
 
   std::vector<ByteRange> list_ranges(LogId log_id) const;
   // Returns the smallest range that contains the log's entries, or nullopt if it has none.
-  std::optional<ByteRange> find_span(uint64_t log_id) const;
+  std::optional<ByteRange> find_span(LogId log_id) const;
   std::vector<LogId> list_log_ids(size_t max_count) const;
 
  private:

@@ -216,9 +216,6 @@ Result<bool> Replica::merge_records(wire::Position previous, std::vector<engine:
     if (position.sequence <= log.get_last_position().sequence) {
       context_.engine.truncate_tail(log_id_, position.sequence - 1);
     }
-    if (has_lost_extent(record.header.extents)) {
-      record_lost_extents();
-    }
     RETURN_IF_ERROR(context_.engine.append_record(log_id_, std::move(record), traffic_class));
   }
   return true;
@@ -283,13 +280,6 @@ void Replica::record_copy(uint64_t copied_sequence, uint64_t legacy_sequence) {
   }
   attributes_.set_copied_sequence(copied_sequence);
   store_attributes();
-}
-
-void Replica::record_lost_extents() {
-  if (!attributes_.has_had_lost_extents()) {
-    attributes_.set_has_had_lost_extents(true);
-    store_attributes();
-  }
 }
 
 void Replica::discard_data() {

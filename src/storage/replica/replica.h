@@ -69,22 +69,12 @@ class Replica {
   // A catch-up has written some of its extents. The replica's position is still a true lower bound.
   bool is_partly_copied() const;
   void set_copy_cursor(const CopyCursor& cursor);
-<<<<<<< released
   // Must precede the installation of a copy. The replica is unverified afterwards. legacy_sequence is that of
   // the source.
-  void record_copy(uint64_t copied_sequence, uint64_t legacy_sequence);
+  void record_copy(Sequence copied_sequence, Sequence legacy_sequence);
   // The position of the history from which the replica has copied, if it may have versions that it has not
   // applied. Otherwise the applied position.
   wire::Position get_copied_position() const;
-||||||| 3101ec1
-  // Must precede the installation of a copy. The replica is unverified afterwards.
-  void record_copy(uint64_t copied_sequence);
-=======
-  // Must precede the installation of a copy. The replica is unverified afterwards.
-  void record_copy(Sequence copied_sequence);
-  // Must precede the storing of a lost extent.
-  void record_lost_extents();
->>>>>>> f59c5a9
   // Empties a replica whose applied records are not in the log's history.
   void discard_data();
 

@@ -71,7 +71,7 @@ struct ShardContext {
   // Calls the shard of `peer` that serves log_id. Bulk classes have their own connection.
   // The peer may execute the request twice.
   template <typename Request, typename Response>
-  Task<Result<rpc::Reply<Response>>> call_peer(wire::StorageServer peer, uint64_t log_id,
+  Task<Result<rpc::Reply<Response>>> call_peer(wire::StorageServer peer, LogId log_id,
                                                const rpc::Method<Request, Response>& method, Request request,
                                                wire::TrafficClass traffic_class) {
     const bool is_bulk = is_bulk_class(traffic_class);

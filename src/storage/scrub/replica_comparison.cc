@@ -122,16 +122,6 @@ Task<Result<rpc::Reply<wire::ExtentPage>>> read_replica_page(ShardContext& conte
     }
     context.statistics.scrubbed_bytes += data_size;
   }
-<<<<<<< released
-  // The cost is known only now, so the credit delays the next page. If its queue is full, nothing does.
-  std::ignore = co_await context.credits.acquire_page_credit(
-      {}, request.traffic_class(), wire::compute_transfer_cost(data_size, page.data.extents.size()));
-||||||| 3101ec1
-  // The cost is known only now, so the credit delays the next page. If its queue is full, nothing does.
-  std::ignore = co_await context.credits.acquire_credit(
-      {}, request.traffic_class(), wire::compute_transfer_cost(data_size, page.data.extents.size()));
-=======
->>>>>>> f59c5a9
   rpc::Reply<wire::ExtentPage> reply = encode_page(std::move(page.data));
   reply.message.MergeFrom(header);
   co_return std::move(reply);
@@ -177,7 +167,12 @@ Task<Result<uint64_t>> ReplicaComparison::repair_prefix(ByteRange& range) {
   Semaphore::Permit permit = co_await replica_.get_repair_mutex().acquire();
   ByteRange prefix = range;
   CO_ASSIGN_OR_RETURN(const Pages pages, co_await collect_pages(prefix, /*should_wait_for_all=*/true));
-<<<<<<< released
+  uint64_t cost = 0;
+  for (const ReplicaPage& page : pages) {
+    cost = std::max(cost, page.sector_checksums.size() * kSectorSize);
+  }
+  transfer.set_size(wire::compute_transfer_cost(cost, pages.front().extents.size()));
+  transfer.complete();
   PageDifferences result = find_differences(pages, prefix, get_legacy_scope(pages));
   // The catch-up of a lagging peer, which is compared without its newer versions, copies what it lacks.
   std::erase_if(result.differences, [&](const Difference& difference) {
@@ -194,21 +189,6 @@ Task<Result<uint64_t>> ReplicaComparison::repair_prefix(ByteRange& range) {
   CO_RETURN_IF_ERROR(repaired);
   CO_RETURN_IF_ERROR(
       co_await write_conflict_markers(result.conflict_markers, pages.front().history.position.sequence));
-||||||| 3101ec1
-  const std::vector<Difference> differences = find_differences(pages, prefix).differences;
-  record_findings(pages, prefix, differences);
-  CO_RETURN_IF_ERROR(co_await repair_local_replica(pages, differences));
-=======
-  uint64_t cost = 0;
-  for (const ReplicaPage& page : pages) {
-    cost = std::max(cost, page.sector_checksums.size() * kSectorSize);
-  }
-  transfer.set_size(wire::compute_transfer_cost(cost, pages.front().extents.size()));
-  transfer.complete();
-  const std::vector<Difference> differences = find_differences(pages, prefix).differences;
-  record_findings(pages, prefix, differences);
-  CO_RETURN_IF_ERROR(co_await repair_local_replica(pages, differences));
->>>>>>> f59c5a9
   permit.reset();
   if (options_.should_forward) {
     co_await forward_differences(pages, differences, result.conflict_sequence);
@@ -225,7 +205,7 @@ Task<Result<std::vector<Difference>>> ReplicaComparison::check_prefix(ByteRange&
   Pages pages;
   CO_ASSIGN_OR_RETURN(PageDifferences result,
                       co_await compare_for_read(pages, prefix, /*should_wait_for_all=*/false));
-  if (result.is_undecided && !has_older_peer_) {
+  if (result.is_undecided) {
     peers_ = peers;
     allows_lagging_peers_ = true;
     CO_ASSIGN_OR_RETURN(result, co_await compare_for_read(pages, prefix, /*should_wait_for_all=*/true));
@@ -233,7 +213,7 @@ Task<Result<std::vector<Difference>>> ReplicaComparison::check_prefix(ByteRange&
   const bool lacks_peer =
       result.is_undecided ||
       (std::ranges::count(pages, false, &ReplicaPage::is_lagging) == 1 && required_peer_count_ > 0);
-  if (result.is_first_page_overtaken || result.has_undecided_difference || (lacks_peer && !has_older_peer_)) {
+  if (result.is_first_page_overtaken || result.has_undecided_difference || lacks_peer) {
     co_return make_error(ErrorCode::kUnavailable, "no peer confirms the range: log_id={} offset={}",
                          replica_.get_log_id(), prefix.offset);
   }
@@ -335,7 +315,6 @@ Task<Result<ReplicaComparison::Pages>> ReplicaComparison::collect_pages(ByteRang
       pages.push_back(std::move(*results[index]));
     } else {
       const ErrorCode code = results[index].error().code;
-      has_older_peer_ |= code == ErrorCode::kProtocolError;
       has_interrupted_peer_ |= code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout;
       exclude_peer(peers[index], wire::FINDING_KIND_NOT_COMPARED, results[index].error().message);
     }
@@ -419,7 +398,7 @@ void ReplicaComparison::record_damage(const Pages& pages, ByteRange range,
     damaged_ranges.push_back({0, kSectorSize});
     has_conflict = true;
   }
-  const uint64_t log_id = replica_.get_log_id();
+  const LogId log_id = replica_.get_log_id();
   if (!damaged_ranges.empty() && !context_.damaged_ranges.find_span(log_id)) {
     log_error(
         "a range is corrupt or in conflict, and no reachable peer can repair it: log_id={} offset={} "
@@ -470,9 +449,6 @@ Task<Result<std::vector<ByteRange>>> ReplicaComparison::copy_differences(
       next_offset = repairs.extents[wire::kMaxRecordExtentCount].range.offset;
       repairs.extents.resize(wire::kMaxRecordExtentCount);
       repairs.payload = {concatenate_buffers(repairs.payload).slice(0, get_data_size(repairs.extents))};
-    }
-    if (has_lost_extent(repairs.extents)) {
-      replica_.record_lost_extents();
     }
     CO_RETURN_IF_ERROR(co_await context_.engine.repair_extents(LogId(request.log_id()), std::move(repairs),
                                                                position.sequence));
@@ -530,7 +506,8 @@ Task<Result<>> ReplicaComparison::write_conflict_markers(std::span<const engine:
   while (!markers.empty()) {
     const auto batch = markers.first(std::min<size_t>(markers.size(), wire::kMaxRecordExtentCount));
     engine::ExtentData data{.extents = {batch.begin(), batch.end()}};
-    CO_RETURN_IF_ERROR(co_await context_.engine.repair(replica_.get_log_id(), std::move(data), sequence));
+    CO_RETURN_IF_ERROR(
+        co_await context_.engine.repair_extents(replica_.get_log_id(), std::move(data), sequence));
     markers = markers.subspan(batch.size());
   }
   co_return {};

@@ -86,9 +86,7 @@ class ReplicaComparison {
   // The peers and the local replica.
   size_t server_count_;
   // A peer that has failed to repair itself is not asked again, because each request could take a timeout.
-  std::set<uint64_t> unrepaired_peer_ids_;
-  // A peer runs a release without ReadPage.
-  bool has_older_peer_ = false;
+  std::set<ServerId> unrepaired_peer_ids_;
   bool allows_lagging_peers_ = false;
   bool has_interrupted_peer_ = false;
   bool is_undecided_ = false;

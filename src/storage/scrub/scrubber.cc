@@ -79,11 +79,11 @@ void Scrubber::schedule_repair(LogId log_id, ByteRange range) {
 
 Task<> Scrubber::run_scheduled_repairs() {
   while (true) {
-    const std::vector<uint64_t> log_ids = scheduled_repairs_.list_log_ids(SIZE_MAX);
+    const std::vector<LogId> log_ids = scheduled_repairs_.list_log_ids(SIZE_MAX);
     if (log_ids.empty()) {
       co_await repair_scheduled_.wait();
     }
-    for (const uint64_t log_id : log_ids) {
+    for (const LogId log_id : log_ids) {
       std::vector<ByteRange> ranges = scheduled_repairs_.list_ranges(log_id);
       scheduled_repairs_.remove_ranges(log_id, kWholeDisk);
       std::ignore = co_await repair_ranges(log_id, std::move(ranges));
@@ -97,7 +97,7 @@ void Scrubber::repair_lost_extents(LogId log_id, std::span<const engine::Version
   }
 }
 
-Task<Result<>> Scrubber::repair_damaged_ranges(uint64_t log_id) {
+Task<Result<>> Scrubber::repair_damaged_ranges(LogId log_id) {
   return repair_ranges(log_id, context_.damaged_ranges.list_ranges(log_id));
 }
 
@@ -109,7 +109,7 @@ Result<Replica*> Scrubber::find_member(LogId log_id) {
   return replicas_.find_entry(log_id);
 }
 
-Task<Result<>> Scrubber::repair_ranges(uint64_t log_id, std::vector<ByteRange> ranges) {
+Task<Result<>> Scrubber::repair_ranges(LogId log_id, std::vector<ByteRange> ranges) {
   if (ranges.empty()) {
     co_return {};
   }

@@ -25,23 +25,14 @@ class Scrubber {
   void schedule_repair(LogId log_id, ByteRange range);
   // Schedules the repair of the lost extents among `extents`.
   void repair_lost_extents(LogId log_id, std::span<const engine::VersionedExtent> extents);
-  // Compares and repairs the ranges on all members.
-  Task<> repair_ranges(LogId log_id, std::vector<ByteRange> ranges);
   // Compares the log's entries of ShardContext::damaged_ranges again.
-  Task<Result<>> repair_damaged_ranges(uint64_t log_id);
+  Task<Result<>> repair_damaged_ranges(LogId log_id);
 
  private:
-<<<<<<< released
-  Result<Replica*> find_member(uint64_t log_id);
-  // After an error, the ranges that it has not compared count as damaged.
-  Task<Result<>> repair_ranges(uint64_t log_id, std::vector<ByteRange> ranges);
-  Task<> run_scheduled_repairs();
-||||||| 3101ec1
-  Result<Replica*> find_member(uint64_t log_id);
-  Task<> repair_ranges(uint64_t log_id, std::vector<ByteRange> ranges);
-=======
   Result<Replica*> find_member(LogId log_id);
->>>>>>> f59c5a9
+  // After an error, the ranges that it has not compared count as damaged.
+  Task<Result<>> repair_ranges(LogId log_id, std::vector<ByteRange> ranges);
+  Task<> run_scheduled_repairs();
   Task<> retry_damaged_ranges();
   Task<> run_passes();
   Task<Result<>> scrub_log(LogId log_id, uint64_t offset);
@@ -51,18 +42,10 @@ class Scrubber {
   ShardContext& context_;
   ReplicaTable& replicas_;
   std::optional<ScrubSchedule> schedule_;
-<<<<<<< released
-  DamagedRanges scheduled_repairs_;
-  Condition repair_scheduled_;
-||||||| 3101ec1
-  // Log ID and offset.
-  std::set<std::pair<uint64_t, uint64_t>> scheduled_repairs_;
-=======
   // Of the reads that no comparison makes.
   flow::Window window_{flow::kBackgroundShare};
-  // Log ID and offset.
-  std::set<std::pair<LogId, uint64_t>> scheduled_repairs_;
->>>>>>> f59c5a9
+  DamagedRanges scheduled_repairs_;
+  Condition repair_scheduled_;
   Semaphore repair_mutex_{1};
   TaskScope scope_;
 };

@@ -89,20 +89,13 @@ Task<Result<wire::LogResponse>> ConsensusService::handle_append(const wire::Appe
   CO_RETURN_IF_ERROR(
       co_await context_.engine.wait_until_durable(LogId(request.log_id()), request.traffic_class()));
   context_.statistics.append_latencies[request.traffic_class()].record(get_time() - start_time);
-<<<<<<< released
   wire::LogResponse response;
-  if (const Replica* replica = replicas_.find_entry(request.log_id());
+  *response.mutable_feedback() = measurement.create_feedback();
+  if (const Replica* replica = replicas_.find_entry(LogId(request.log_id()));
       replica != nullptr && replica->get_trust() == wire::REPLICA_TRUST_UNCONFIRMED) {
     response.mutable_state()->set_trust(wire::REPLICA_TRUST_UNCONFIRMED);
   }
   co_return std::move(response);
-||||||| 3101ec1
-  co_return wire::LogResponse();
-=======
-  wire::LogResponse response;
-  *response.mutable_feedback() = measurement.create_feedback();
-  co_return std::move(response);
->>>>>>> f59c5a9
 }
 
 Task<Result<wire::HeartbeatResponse>> ConsensusService::handle_heartbeat(

@@ -171,22 +171,10 @@ wire::LogStatus MembershipService::create_replica(const wire::CreateLogRequest& 
     return wire::LOG_STATUS_STALE_MEMBERSHIP;
   }
   // A member that lacks the replica of an existing log may have forgotten it.
-<<<<<<< released
-  const bool may_have_voted =
-      !request.is_new_log() && std::ranges::count(wire::list_servers(membership), context_.server_id,
-                                                  &wire::StorageServer::server_id) > 0;
+  const bool may_have_voted = !request.is_new_log() && wire::has_server(membership, context_.server_id);
   TrustMark initial_mark;
   initial_mark.set_generation(request.generation());
   replica.set_trust_mark(may_have_voted ? initial_mark : context_.history.get_mark());
-||||||| 3101ec1
-  const bool may_have_voted =
-      !request.is_new_log() && std::ranges::count(wire::list_servers(membership), context_.server_id,
-                                                  &wire::StorageServer::server_id) > 0;
-  replica.set_trust_mark(may_have_voted ? TrustMark() : context_.history.get_mark());
-=======
-  const bool may_have_voted = !request.is_new_log() && wire::has_server(membership, context_.server_id);
-  replica.set_trust_mark(may_have_voted ? TrustMark() : context_.history.get_mark());
->>>>>>> f59c5a9
   replica.set_label(request.label());
   replica.set_membership(membership);
   if (membership.number() > 1 || replica.get_trust() != wire::REPLICA_TRUST_CONFIRMED) {

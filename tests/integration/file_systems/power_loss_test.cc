@@ -23,18 +23,8 @@ class VolatileCacheTest : public PowerLossTest {
 
 constexpr int kCutCountPerEngine = 10;
 
-<<<<<<< released
-// --gtest_shuffle with --gtest_repeat runs other seeds.
 void PowerLossTest::run_power_cuts() {
-  const uint64_t seed = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 1;
-||||||| 3101ec1
-// --gtest_shuffle with --gtest_repeat runs other seeds.
-TEST_P(PowerLossTest, EngineRecoversEveryAcknowledgedMutation) {
-  const uint64_t seed = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 1;
-=======
-TEST_P(PowerLossTest, EngineRecoversEveryAcknowledgedMutation) {
   const uint64_t seed = sim::get_seed();
->>>>>>> f59c5a9
   std::mt19937_64 random(seed);
   // Small thresholds put more cuts inside flushes and compactions.
   for (const uint64_t threshold_seed : {uint64_t{0}, seed}) {

@@ -120,46 +120,20 @@ def test_a_full_pool_loses_nothing_and_allows_abort_and_delete(small_pool):
 def test_shards_share_the_capacity_and_a_disk_can_be_deleted_when_it_is_full(make_cluster):
     cluster = make_cluster().start("--storage-option", "capacity=256M", "--storage-option", "shards=4")
     export = connect_to_export(cluster.attach_new_disk("data", size="1G"))
-<<<<<<< released
-    chunk_count = len(fill_pool(export, 256))
-    assert chunk_count > 0.75 * 256
-||||||| 3101ec1
-    assert len(fill_pool(export, 256)) > 0.75 * 256
-=======
     flushed_size = (len(fill_pool(export, 256)) - 1) * MIB
     assert flushed_size >= 0.75 * 256 * MIB
->>>>>>> f59c5a9
 
     def get_status():
         return cluster.run_json("cluster", "status")
 
-<<<<<<< released
     def are_all_servers_current():
         servers = cluster.run_json("storage", "list")["servers"]
-        return all(server["live_bytes"] >= (chunk_count - 1) * MIB for server in servers)
+        return all(server["live_bytes"] >= flushed_size for server in servers)
 
     # The host stops writing when the first replica is full, so the other two can stay just below the limit.
     wait_until(are_all_servers_current, "each server has the flushed data")
     status = wait_until(lambda: (found := get_status())["full_storage_servers"] and found, "a server is full")
     assert all(server["disks"] == ["data"] for server in status["full_storage_servers"])
-||||||| 3101ec1
-    wait_until(lambda: len(get_status()["full_storage_servers"]) == 3, "all servers are reported as full")
-    status = get_status()
-    assert status["full_storage_servers"][0]["disks"] == ["data"]
-=======
-    def get_status_if_full():
-        status = get_status()
-        return status if status["full_storage_servers"] else None
-
-    def are_all_servers_full_or_current():
-        servers = cluster.run_json("storage", "list")["servers"]
-        return all(server["is_full"] or server["live_bytes"] >= flushed_size for server in servers)
-
-    # The host stops writing when the first replica is full, so the other two can stay just below the limit.
-    wait_until(are_all_servers_full_or_current, "each server is full or has the flushed data")
-    status = wait_until(get_status_if_full, "a server is reported as full")
-    assert all(server["disks"] == ["data"] for server in status["full_storage_servers"])
->>>>>>> f59c5a9
     assert status["storage_machine_count"] == 1 and "one machine" in status["warnings"][0]
 
     export.pwrite(random.randbytes(32 * MIB), 512 * MIB)

@@ -13,15 +13,9 @@ constexpr uint64_t kMaxFramingSize = 6;
 constexpr size_t kMaxUrgentBatchCount = 2;
 static_assert(2 * kMaxUrgentBatchCount + 1 <= kMaxUnsyncedBatchCount);
 
-<<<<<<< released
-||||||| 3101ec1
-bool is_bulk(const QueuedWrite& write) { return write.traffic_class > wire::TRAFFIC_CLASS_GUEST; }
-
-=======
 constexpr std::array kBulkClasses{wire::TRAFFIC_CLASS_WRITEBACK, wire::TRAFFIC_CLASS_REPAIR,
                                   wire::TRAFFIC_CLASS_PREFETCH};
 
->>>>>>> f59c5a9
 }  // namespace
 
 Task<Result<>> LogWriter::start_writing(LogHead head) {
@@ -71,7 +65,6 @@ Task<Result<>> LogWriter::wait_for_all_streams() {
   });
 }
 
-<<<<<<< released
 Task<Result<>> LogWriter::test_write() {
   format::Operation operation;
   operation.mutable_rewrite();
@@ -81,50 +74,14 @@ Task<Result<>> LogWriter::test_write() {
   return wait_until_durable(stream_id, wire::TRAFFIC_CLASS_GUEST);
 }
 
-Task<Result<>> LogWriter::write_batches() {
-  bool is_sealed = true;
-  while (true) {
-    if (queue_.empty()) {
-      co_await operation_submitted_.wait_until(is_sealed ? kNoDeadline : get_time() + kSealDelay);
-    }
-    while (!queue_.empty() && is_bulk(queue_.get_most_urgent()) && get_time() < bulk_resume_time_ &&
-           get_activity().transfer_count > 0) {
-      co_await operation_submitted_.wait_until(
-          std::min(bulk_resume_time_, get_time() + kTransferPollInterval));
-    }
-    is_sealed = queue_.empty();
-    CO_RETURN_IF_ERROR(context_.status);
-    if (!queue_.empty() && is_bulk(queue_.get_most_urgent()) && sizer_.needs_probe()) {
-      const TimePoint start_time = get_time();
-      CO_RETURN_IF_ERROR(co_await write_batch({}));
-      sizer_.record_probe(get_time() - start_time);
-    } else {
-      CO_RETURN_IF_ERROR(co_await write_batch(collect_batch()));
-    }
-  }
-||||||| 3101ec1
-Task<Result<>> LogWriter::write_batches() {
-  bool is_sealed = true;
-  while (true) {
-    if (queue_.empty()) {
-      co_await operation_submitted_.wait_until(is_sealed ? kNoDeadline : get_time() + kSealDelay);
-    }
-    while (!queue_.empty() && is_bulk(queue_.get_most_urgent()) && get_time() < bulk_resume_time_ &&
-           get_activity().transfer_count > 0) {
-      co_await operation_submitted_.wait_until(
-          std::min(bulk_resume_time_, get_time() + kTransferPollInterval));
-    }
-    is_sealed = queue_.empty();
-    CO_RETURN_IF_ERROR(context_.status);
-    if (!queue_.empty() && is_bulk(queue_.get_most_urgent()) && sizer_.needs_probe()) {
-      const TimePoint start_time = get_time();
-      CO_RETURN_IF_ERROR(co_await write_batch({}));
-      sizer_.record_probe(get_time() - start_time);
-    } else {
-      CO_RETURN_IF_ERROR(co_await write_batch(collect_batch()));
-    }
-  }
-=======
+Duration LogWriter::get_pending_write_duration() const {
+  const TimePoint now = get_time();
+  const Duration write_duration =
+      started_batches_.empty() ? Duration() : now - started_batches_.front().start_time;
+  const Duration segment_wait_duration = now - segment_wait_start_time_.value_or(now);
+  return std::max(write_duration, std::min(segment_wait_duration, segments_.get_maintenance_duration()));
+}
+
 Task<Result<>> LogWriter::wait_for_read_share(wire::TrafficClass traffic_class, uint64_t size) {
   const double tag = shares_.reserve_transfer(normalize_class(traffic_class), size);
   CO_RETURN_IF_ERROR(co_await context_.wait_until([=, this] {
@@ -134,7 +91,6 @@ Task<Result<>> LogWriter::wait_for_read_share(wire::TrafficClass traffic_class, 
   }));
   shares_.start_transfer(tag);
   co_return {};
->>>>>>> f59c5a9
 }
 
 Task<Result<>> LogWriter::dispatch_batches() {
@@ -199,36 +155,12 @@ size_t LogWriter::count_started_batches(wire::TrafficClass traffic_class) const 
 LogWriter::Batch LogWriter::collect_batch(wire::TrafficClass traffic_class) {
   Batch batch{traffic_class};
   uint64_t max_size = get_remaining_segment_bytes();
-<<<<<<< released
-  uint64_t target_size = has_urgent_traffic() ? sizer_.get_target_size() : sizer_.get_throughput_size();
-  const uint64_t oldest_ticket = queue_.empty() ? 0 : queue_.get_oldest().ticket;
-  while (!queue_.empty() && batch.get_size() < kMaxBatchTargetSize &&
-         batch.writes.size() < kMaxBatchOperationCount) {
-    // Operations without payload would otherwise take one turn each, and can arrive faster than that.
-    const bool is_oldest_first =
-        batch.payload_size == 0 && overtaking_batch_count_ >= kMaxOvertakingBatchCount;
-    const QueuedWrite& next = is_oldest_first ? queue_.get_oldest() : queue_.get_most_urgent();
-    // Bulk data joins only if it fits, so a commit of a few blocks does not wait for a full-sized record.
-    const uint64_t bulk_size = is_bulk(next) ? next.get_size() : 0;
-    if (!batch.writes.empty() && !is_oldest_first && batch.get_size() + bulk_size > target_size) {
-||||||| 3101ec1
-  uint64_t target_size = has_urgent_traffic() ? sizer_.get_target_size() : sizer_.get_throughput_size();
-  const uint64_t oldest_ticket = queue_.empty() ? 0 : queue_.get_oldest().ticket;
-  while (!queue_.empty() && batch.get_size() < kMaxBatchTargetSize &&
-         batch.writes.size() < kMaxBatchOperationCount) {
-    const bool is_oldest_first = batch.writes.empty() && overtaking_batch_count_ >= kMaxOvertakingBatchCount;
-    const QueuedWrite& next = is_oldest_first ? queue_.get_oldest() : queue_.get_most_urgent();
-    // Bulk data joins only if it fits, so a commit of a few blocks does not wait for a full-sized record.
-    const uint64_t bulk_size = is_bulk(next) ? next.get_size() : 0;
-    if (!batch.writes.empty() && batch.get_size() + bulk_size > target_size) {
-=======
   const uint64_t target_size = get_target_size();
   while (batch.writes.size() < kMaxBatchOperationCount) {
     const wire::TrafficClass next_class =
         is_bulk(traffic_class) ? select_bulk_class().value_or(traffic_class) : traffic_class;
     const QueuedWrite* next = queue_.find_first(next_class);
     if (next == nullptr || (!batch.writes.empty() && batch.get_size() + next->get_size() / 2 > target_size)) {
->>>>>>> f59c5a9
       break;
     }
     if (align_up(batch.prefix_size + next->get_size(), kBlockSize) + batch.payload_size > max_size) {
@@ -289,25 +221,6 @@ Task<Result<>> LogWriter::start_batch(Batch batch, uint8_t skipped_count) {
   co_return {};
 }
 
-<<<<<<< released
-  write_start_time_ = get_time();
-  CO_RETURN_IF_ERROR(co_await write_and_sync(start.address, std::move(buffers)));
-  write_start_time_.reset();
-
-  for (size_t index = 0; index < batch.writes.size(); ++index) {
-    const QueuedWrite& write = batch.writes[index];
-    write.on_durable(list.operations(static_cast<int>(index)), address);
-    complete_write(write);
-    address += write.payload.size();
-||||||| 3101ec1
-  CO_RETURN_IF_ERROR(co_await write_and_sync(start.address, std::move(buffers)));
-
-  for (size_t index = 0; index < batch.writes.size(); ++index) {
-    const QueuedWrite& write = batch.writes[index];
-    write.on_durable(list.operations(static_cast<int>(index)), address);
-    complete_write(write);
-    address += write.payload.size();
-=======
 Task<Result<>> LogWriter::write_batch(Batch& batch, BufferList buffers) {
   const std::shared_ptr<File> file = segments_.find_segment(get_segment_id(batch.header.address))->file;
   const Result<> written =
@@ -319,7 +232,6 @@ Task<Result<>> LogWriter::write_batch(Batch& batch, BufferList buffers) {
   while (context_.status && !started_batches_.empty() && started_batches_.front().is_durable) {
     complete_batch(started_batches_.front());
     started_batches_.pop_front();
->>>>>>> f59c5a9
   }
   // The next batch starts before the waiters send their responses.
   state_changed_.notify_all();

@@ -28,32 +28,18 @@ class LogWriter {
   Task<Result<>> wait_until_durable(uint64_t stream_id, wire::TrafficClass traffic_class);
   // Waits for the earlier operations of every stream, without raising their priority.
   Task<Result<>> wait_for_all_streams();
-<<<<<<< released
   // Writes an operation without an effect, and waits until it is durable.
   Task<Result<>> test_write();
-||||||| 3101ec1
-=======
   // Delays a bulk read of `size` bytes until the bulk writes have had their share of the device.
   Task<Result<>> wait_for_read_share(wire::TrafficClass traffic_class, uint64_t size);
->>>>>>> f59c5a9
 
   // The end of the batches whose callbacks have run.
   const LogHead& get_head() const { return head_; }
   uint64_t get_pending_bytes() const { return pending_bytes_; }
-<<<<<<< released
-  uint64_t get_target_size() const { return sizer_.get_target_size(); }
-  Duration get_pending_write_duration() const {
-    if (segment_wait_start_time_) {
-      return std::min<Duration>(get_time() - *segment_wait_start_time_, segments_.get_maintenance_duration());
-    }
-    return write_start_time_ ? get_time() - *write_start_time_ : Duration();
-  }
-||||||| 3101ec1
-  uint64_t get_target_size() const { return sizer_.get_target_size(); }
-=======
   // A larger operation delays the urgent commits of every shard.
   uint64_t get_target_size() const { return get_device_model().get_batch_size(); }
->>>>>>> f59c5a9
+  // For how long the oldest started batch, or the allocation of a segment for the next, has run, or 0.
+  Duration get_pending_write_duration() const;
 
  private:
   struct Batch {
@@ -100,28 +86,13 @@ class LogWriter {
   std::map<uint64_t, PendingStream> pending_streams_;
   uint64_t last_sequence_ = 0;
   uint64_t pending_bytes_ = 0;
-<<<<<<< released
-  BatchSizer sizer_;
-  std::optional<TimePoint> write_start_time_;
   std::optional<TimePoint> segment_wait_start_time_;
-  TimePoint bulk_resume_time_ = TimePoint::min();
-  // The consecutive batches that left out the oldest operation.
-  uint64_t overtaking_batch_count_ = 0;
-  Condition operation_submitted_;
-||||||| 3101ec1
-  BatchSizer sizer_;
-  TimePoint bulk_resume_time_ = TimePoint::min();
-  // The consecutive batches that left out the oldest operation.
-  uint64_t overtaking_batch_count_ = 0;
-  Condition operation_submitted_;
-=======
   // The consecutive urgent batches that could not take all queued operations of their class.
   size_t full_urgent_batch_count_ = 0;
   // When an empty batch must follow the last one.
   TimePoint seal_time_ = kNoDeadline;
   // Notified when a batch may be able to start.
   Condition state_changed_;
->>>>>>> f59c5a9
   TaskScope scope_;
 };
 

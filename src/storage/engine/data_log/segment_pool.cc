@@ -18,15 +18,7 @@ constexpr Duration kFreeFileTimeout = 3s;
 constexpr size_t kMaxConcurrentOpenCount = 64;
 // Other engines and programs change the free space without a notification.
 constexpr Duration kPollInterval = 250ms;
-<<<<<<< released
 constexpr Duration kMaxSpaceSampleDelay = 2s;
-// Bounds the time for which a checkpoint occupies the event loop.
-constexpr size_t kSegmentsPerStep = 256;
-||||||| 3101ec1
-// Bounds the time for which a checkpoint occupies the event loop.
-constexpr size_t kSegmentsPerStep = 256;
-=======
->>>>>>> f59c5a9
 
 std::string get_file_name(SegmentId segment_id) { return fmt::format("{:010}.segment", segment_id); }
 

@@ -34,27 +34,16 @@ struct QueuedWrite {
   uint64_t encoded_size = 0;
   Buffer payload;
   DurableCallback on_durable;
-<<<<<<< released
+  TimePoint submit_time;
   // It was submitted in a bulk class, and has inherited an urgent one.
   bool is_raised = false;
-||||||| 3101ec1
-=======
-  TimePoint submit_time;
->>>>>>> f59c5a9
 
   uint64_t get_size() const { return encoded_size + payload.size(); }
 };
 
-<<<<<<< released
-inline bool is_bulk(const QueuedWrite& write) { return write.traffic_class > wire::TRAFFIC_CLASS_GUEST; }
-
-// Orders writes by traffic class and then by ticket, except that one stream's writes stay in order. A
-// raised backlog can last long on a slow device, so it shares the bytes equally with the other urgent writes.
-||||||| 3101ec1
-// Orders writes by traffic class and then by ticket, except that one stream's writes stay in order.
-=======
-// Orders writes by traffic class and then by sequence, except that one stream's writes stay in order.
->>>>>>> f59c5a9
+// Orders writes by traffic class and then by sequence, except that one stream's writes stay in order. A
+// raised backlog can last long on a slow device, so it shares the bytes equally with the other writes of its
+// class.
 class WriteQueue {
  public:
   // The write's predecessors in its stream inherit its class.
@@ -63,35 +52,26 @@ class WriteQueue {
   void raise_priority(uint64_t stream_id, wire::TrafficClass traffic_class);
 
   bool empty() const { return streams_.empty(); }
-  // Returns the oldest write of the class that is the first of its stream, or null.
+  // Returns the next write of the class, which is the first of its stream, or null.
   const QueuedWrite* find_first(wire::TrafficClass traffic_class) const;
   // Removes the stream's first write.
   QueuedWrite pop(uint64_t stream_id);
 
  private:
-<<<<<<< released
-  // For each class, the first writes of the streams by ticket.
-  using Heads = std::array<std::map<uint64_t, const QueuedWrite*>, wire::TrafficClass_ARRAYSIZE>;
+  // The first writes of streams by sequence.
+  using Heads = std::map<uint64_t, const QueuedWrite*>;
 
-  // Returns null if `heads` has no write.
-  static const QueuedWrite* find_most_urgent(const Heads& heads);
-  void add_head(const QueuedWrite& write);
-  void remove_head(const QueuedWrite& write);
+  struct ClassQueue {
+    Heads heads;
+    Heads raised_heads;
+    // The bytes of other writes that may precede the next raised write.
+    uint64_t overtaking_allowance = 0;
+  };
+
+  Heads& get_heads(const QueuedWrite& write);
 
   std::map<uint64_t, std::list<QueuedWrite>> streams_;
-  Heads heads_;
-  Heads raised_heads_;
-  // The bytes of other urgent writes that may precede the next raised write.
-  uint64_t overtaking_allowance_ = 0;
-||||||| 3101ec1
-  std::map<uint64_t, std::list<QueuedWrite>> streams_;
-  // For each class, the first writes of the streams by ticket.
-  std::array<std::map<uint64_t, const QueuedWrite*>, wire::TrafficClass_ARRAYSIZE> heads_;
-=======
-  std::map<uint64_t, std::list<QueuedWrite>> streams_;
-  // For each class, the first writes of the streams by sequence.
-  std::array<std::map<uint64_t, const QueuedWrite*>, wire::TrafficClass_ARRAYSIZE> heads_;
->>>>>>> f59c5a9
+  std::array<ClassQueue, wire::TrafficClass_ARRAYSIZE> classes_;
 };
 
 }  // namespace handoff::engine

@@ -67,7 +67,7 @@ bool SpaceAdmission::is_full() const {
              : is_space_below(SpaceLevel::kFull, 0);
 }
 
-Result<> SpaceAdmission::admit_data(uint64_t log_id, uint64_t data_size, SpaceLevel level) {
+Result<> SpaceAdmission::admit_data(LogId log_id, uint64_t data_size, SpaceLevel level) {
   if (data_size > 0 && (wire::is_catalog_log_id(log_id) ? is_catalog_reserve_exhausted(data_size)
                                                         : is_space_below(level, data_size))) {
     return make_error(ErrorCode::kNoSpace, "storage is full: directory={} used_bytes={} capacity_bytes={}",

@@ -17,7 +17,7 @@ class SpaceAdmission {
   // Returns kNoSpace if data_size bytes would leave less free space than `level`. Otherwise counts them as
   // appended. The deletion of a disk needs a record in the catalog, so that log may exceed the configured
   // capacity, and use half of the last reserve.
-  Result<> admit_data(uint64_t log_id, uint64_t data_size, SpaceLevel level);
+  Result<> admit_data(LogId log_id, uint64_t data_size, SpaceLevel level);
 
  private:
   bool is_catalog_reserve_exhausted(uint64_t added_bytes) const;
