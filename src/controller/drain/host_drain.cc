@@ -109,7 +109,7 @@ HostDrain::StartResult HostDrain::start_next_migration(TimePoint& wake_time) {
 =======
   // A placement that fails may examine every host, so its failure is reused for the VMs of the same size,
   // machine and anti-affinity groups.
-  std::map<std::tuple<int64_t, std::string, std::vector<std::string>>, Error> errors_by_demand;
+  std::map<std::tuple<int64_t, std::string, std::vector<std::string> >, Error> errors_by_demand;
   for (Group* const candidate : list_groups_in_drain_order(context_.inventory, *host_)) {
     Group& group = *candidate;
 >>>>>>> f59c5a9

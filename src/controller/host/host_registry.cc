@@ -4,7 +4,7 @@
 
 #include "base/common/log.h"
 #include "base/common/names.h"
-#include "controller/host/address_probe.h"
+#include "controller/context/address_probe.h"
 #include "controller/placement/storage_sample.h"
 #include "controller/state/cordons.h"
 #include "controller/state/group_record.h"

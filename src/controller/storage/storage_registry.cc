@@ -4,7 +4,7 @@
 
 #include "base/common/log.h"
 #include "base/common/names.h"
-#include "controller/host/address_probe.h"
+#include "controller/context/address_probe.h"
 #include "controller/storage/storage_admission.h"
 #include "protocol/cluster_id.h"
 #include "protocol/enum_names.h"
