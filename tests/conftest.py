@@ -13,13 +13,9 @@ pytest.register_assert_rewrite("harness")
 
 from harness.cluster import Cluster  # noqa: E402
 from harness.deployment import Deployment  # noqa: E402
-<<<<<<< released
 from harness.file_systems import LoopFileSystem, enter_mount_namespace  # noqa: E402
 from harness.known_bugs import apply_known_bug_marker  # noqa: E402
-||||||| 3101ec1
-=======
 from harness.libvirt import Libvirtd  # noqa: E402
->>>>>>> f59c5a9
 from harness.programs import BUILD_DIRECTORY, run_program  # noqa: E402
 from harness.seeds import get_seed  # noqa: E402
 
@@ -69,7 +65,6 @@ def cluster(make_cluster):
 
 
 @pytest.fixture
-<<<<<<< released
 def make_file_system(tmp_path):
     """A factory of mounted file systems. It must precede the fixtures whose processes are to see them."""
     if not enter_mount_namespace():
@@ -86,8 +81,6 @@ def make_file_system(tmp_path):
 
 
 @pytest.fixture
-||||||| 3101ec1
-=======
 def make_libvirtd(request, make_cluster):
     """A factory of Libvirtd instances that are not yet started. They are destroyed after the test."""
     if os.geteuid() != 0:
@@ -103,7 +96,6 @@ def make_libvirtd(request, make_cluster):
 
 
 @pytest.fixture
->>>>>>> f59c5a9
 def scratch_directory(tmp_path):
     """A directory for large files. Unlike tmp_path, it is deleted after the test."""
     directory = tmp_path / "scratch"

@@ -209,16 +209,8 @@ Result<Json> check_run(const Options& options) {
 Result<> clean_run(const Options& options) {
   ASSIGN_OR_RETURN(const RunRecord record, load_record(options.output_directory));
   ASSIGN_OR_RETURN(const Scenario scenario,
-<<<<<<< released
-                   parse_scenario(record.scenario_text(), record.scenario_path(), has_figure));
-  ASSIGN_OR_RETURN(const auto testbed, Testbed::connect(scenario, options.config_path));
-||||||| 3101ec1
-                   parse_scenario(record.scenario_text(), record.scenario_path(), has_figure));
-  ASSIGN_OR_RETURN(const auto testbed, Testbed::connect(options.config_path));
-=======
                    parse_scenario(record.scenario_text(), record.scenario_path(), has_metric));
-  ASSIGN_OR_RETURN(const auto testbed, Testbed::connect(options.config_path));
->>>>>>> f59c5a9
+  ASSIGN_OR_RETURN(const auto testbed, Testbed::connect(scenario, options.config_path));
   return delete_resources(testbed->get_client(), make_plan(scenario, record.seed(), record.name_prefix()));
 }
 

@@ -52,13 +52,7 @@ Result<> invoke_method(const std::shared_ptr<grpc::Channel>& channel, std::strin
                        const std::function<Result<>()>& check_progress, uint64_t command_id = 0) {
   grpc::CompletionQueue queue;
   grpc::ClientContext context;
-<<<<<<< released
-  add_command_id(context, command_id);
-||||||| 3101ec1
-=======
-  static const std::string kClient = describe_client();
-  context.AddMetadata(api::kClientMetadataKey, kClient);
->>>>>>> f59c5a9
+  add_metadata(context, command_id);
   context.set_deadline(gpr_time_from_nanos(timeout.count(), GPR_TIMESPAN));
   grpc::TemplatedGenericStub<Message, Message> stub(channel);
   const auto call =
@@ -96,7 +90,9 @@ Result<> check_host_was_asked(const v1::Host& host) {
   return {};
 }
 
-void add_command_id(grpc::ClientContext& context, uint64_t command_id) {
+void add_metadata(grpc::ClientContext& context, uint64_t command_id) {
+  static const std::string kClient = describe_client();
+  context.AddMetadata(api::kClientMetadataKey, kClient);
   if (command_id != 0) {
     context.AddMetadata(api::kCommandIdKey, std::to_string(command_id));
   }
@@ -253,12 +249,12 @@ Result<> ApiClient::attempt_call(const MethodProperties& method, const Message& 
   }
 }
 
-bool ApiClient::has_ended_without_success(uint64_t command_id) const {
+bool ApiClient::has_ended_without_success(uint64_t command_id, Duration timeout) const {
   if (command_id == 0) {
     return false;
   }
   const v1::CommandState state =
-      call(kGetCommand, make_operation_request(command_id)).value_or(v1::Command()).state();
+      call(kGetCommand, make_operation_request(command_id, timeout)).value_or(v1::Command()).state();
   return state == v1::COMMAND_STATE_REJECTED || state == v1::COMMAND_STATE_SUPERSEDED;
 }
 

@@ -59,6 +59,8 @@ class ApiClient {
   Result<std::shared_ptr<grpc::Channel>> find_leader(uint64_t* command_id = nullptr) const;
   // Fails if `leader` does not answer as the leader, and another controller does.
   Result<> check_is_not_replaced(const std::shared_ptr<grpc::Channel>& leader) const;
+  // Waits at most `timeout` for the outcome of a pending command.
+  bool has_ended_without_success(uint64_t command_id, Duration timeout = {}) const;
 
  private:
   explicit ApiClient(ClientConfig config) : config_(std::move(config)) {}
@@ -69,7 +71,6 @@ class ApiClient {
   Result<> attempt_call(const MethodProperties& method, const google::protobuf::Message& request,
                         google::protobuf::Message& response, const InterruptCheck& check_interrupt,
                         uint64_t& command_id) const;
-  bool has_ended_without_success(uint64_t command_id) const;
 
   const ClientConfig config_;
   std::vector<std::shared_ptr<grpc::Channel>> channels_;
@@ -84,8 +85,8 @@ inline bool is_undecided(const Error& error) {
 // Fails with kUnavailable if `host`, a result of GetHost, lacks a fresh status through no fault of the host.
 Result<> check_host_was_asked(const v1::Host& host);
 
-// Does nothing for the ID 0.
-void add_command_id(grpc::ClientContext& context, uint64_t command_id);
+// Names the user, the machine and, unless it is 0, command_id.
+void add_metadata(grpc::ClientContext& context, uint64_t command_id);
 // For a change whose answer was lost. Without a command ID, only its repetition shows the outcome.
 Failure make_unknown_outcome_error(std::string_view method_name, uint64_t command_id, const Error& cause);
 

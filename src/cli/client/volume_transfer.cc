@@ -19,13 +19,14 @@ constexpr uint64_t kChunkSize = kMiB;
 constexpr Duration kMessageTimeout = 5min;
 // The controller ends an idle import, so a range of zeros is reported with empty chunks.
 constexpr Duration kMaxIdleDuration = 1s;
+constexpr Duration kCancellationTimeout = 5s;
 
 // A streaming call has no overall deadline. Instead, each of its operations has a timeout.
 class StreamingCall {
  public:
   StreamingCall(const ApiClient& client, std::shared_ptr<grpc::Channel> leader, uint64_t command_id = 0)
       : client_(client), leader_(std::move(leader)) {
-    add_command_id(context_, command_id);
+    add_metadata(context_, command_id);
   }
 
   grpc::ClientContext* get_context() { return &context_; }
@@ -196,8 +197,6 @@ class ImageUpload {
 struct VolumeIdentity {
   uint64_t size;
   int64_t create_time_ns;
-
-  bool operator==(const VolumeIdentity&) const = default;
 };
 
 Result<VolumeIdentity> get_volume_identity(const ApiClient& client, const ExportOptions& options) {
@@ -242,18 +241,30 @@ Result<> read_volume(const ApiClient& client, const v1::ExportVolumeRequest& req
 
 Result<v1::Image> create_image(const ApiClient& client, const v1::CreateImageRequest& request,
                                const TransferCallback& report_progress) {
-  ASSIGN_OR_RETURN(const auto leader, client.find_leader());
+  uint64_t command_id = 0;
+  ASSIGN_OR_RETURN(const auto leader, client.find_leader(&command_id));
   v1::Controller::Stub stub(leader);
-  StreamingCall call;
+  StreamingCall call(client, leader, command_id);
   const auto reader = stub.AsyncCreateImage(call.get_context(), request, call.get_queue(), &call);
-  v1::Image image;
-  RETURN_IF_ERROR(call.read_stream(*reader, [&](const v1::CreateImageProgress& progress) {
-    image = progress.image();
-    const Result<> reported = report_progress({progress.size(), progress.offset(), progress.data_bytes()});
-    // It is too late to cancel once the image exists.
-    return progress.has_image() ? Result<>() : reported;
-  }));
-  return image;
+  std::optional<v1::Image> image;
+  const Result<> result = call.read_stream(*reader, [&](const v1::CreateImageProgress& progress) {
+    if (progress.has_image()) {
+      image = progress.image();
+    }
+    return report_progress({progress.size(), progress.offset(), progress.data_bytes()});
+  });
+  if (image) {
+    return *image;
+  }
+  if (result) {
+    return make_error(ErrorCode::kInternal, "CreateImage ended without an image: name={}", request.name());
+  }
+  // The controller can finish the copy before it notices that the stream has ended.
+  if ((is_transient(result.error()) || result.error().code == ErrorCode::kCancelled) &&
+      !client.has_ended_without_success(command_id, kCancellationTimeout)) {
+    return make_unknown_outcome_error("CreateImage", command_id, result.error());
+  }
+  return Failure(result.error());
 }
 
 Result<TransferProgress> export_volume(const ApiClient& client, const ExportOptions& options) {
@@ -279,22 +290,17 @@ Result<TransferProgress> export_volume(const ApiClient& client, const ExportOpti
                                       std::bind_front(&AtomicFile::write_at, file.get())));
     return options.report_progress(progress);
   }));
-<<<<<<< released
   // The size and the data come from separate calls, each of which resolves the name.
   ASSIGN_OR_RETURN(const VolumeIdentity final_identity, get_volume_identity(client, options));
-  if (final_identity != identity) {
+  if (final_identity.create_time_ns != identity.create_time_ns) {
     return make_error(ErrorCode::kFailedPrecondition, "{} was deleted and created again during the export",
                       quote_text(options.name));
   }
-||||||| 3101ec1
-=======
-  ASSIGN_OR_RETURN(const uint64_t final_size, get_volume_size(client, options));
-  if (final_size != progress.size) {
+  if (final_identity.size != progress.size) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the size of {} changed during the export; repeat it: size={} new_size={}",
-                      options.name, progress.size, final_size);
+                      options.name, progress.size, final_identity.size);
   }
->>>>>>> f59c5a9
   progress.offset = progress.size;
   RETURN_IF_ERROR(options.report_progress(progress));
   RETURN_IF_ERROR(file->commit());

@@ -28,17 +28,11 @@ struct ImportOptions {
 // Sends neither holes nor zero blocks. Refuses an image that refers to other files.
 Result<v1::Image> import_image(const ApiClient& client, const ImportOptions& options);
 
-<<<<<<< released
-enum class VolumeKind { kDisk, kImage, kVolumeId };
-||||||| 3101ec1
-enum class VolumeKind { kDisk, kImage };
-=======
-// The controller copies the data. A cancellation leaves no image.
+// The controller copies the data.
 Result<v1::Image> create_image(const ApiClient& client, const v1::CreateImageRequest& request,
                                const TransferCallback& report_progress);
 
-enum class VolumeKind { kDisk, kImage };
->>>>>>> f59c5a9
+enum class VolumeKind { kDisk, kImage, kVolumeId };
 
 struct ExportOptions {
   VolumeKind kind = VolumeKind::kDisk;

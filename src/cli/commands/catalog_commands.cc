@@ -1,3 +1,4 @@
+#include "cli/commands/command_groups.h"
 #include "cli/commands/standard_commands.h"
 
 namespace handoff::cli {

@@ -1,5 +1,6 @@
 #include "api/commands.h"
 #include "cli/client/operation_watch.h"
+#include "cli/commands/command_groups.h"
 #include "cli/commands/drain_control.h"
 #include "cli/commands/migration_control.h"
 #include "cli/commands/standard_commands.h"

@@ -9,8 +9,10 @@ std::vector<CommandGroup> make_command_groups();
 // One file defines each.
 CommandGroup make_audit_commands();
 CommandGroup make_bench_commands();
+CommandGroup make_catalog_commands();
 CommandGroup make_cert_commands();
 CommandGroup make_cluster_commands();
+CommandGroup make_command_commands();
 CommandGroup make_completion_commands();
 CommandGroup make_disk_commands();
 CommandGroup make_drain_commands();

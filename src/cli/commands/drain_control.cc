@@ -30,25 +30,13 @@ class DrainProgress {
     std::vector<std::vector<std::string>> rows;
     for (const v1::DrainHost& host : drain.hosts()) {
       if (!host.is_finished()) {
-<<<<<<< released
         verdicts_.erase(host.name());
-        rows.push_back({host.name(), format_progress_bar(count_moved_vms(host), host.vm_count_at_start()),
-                        fmt::format("{}/{}", count_moved_vms(host), host.vm_count_at_start()),
-                        format_size(host.dirty_bytes()) + " dirty", client::format_first_blocker(host)});
-      } else if (std::exchange(verdicts_[host.name()], host.is_safe_to_reboot()) !=
-                 host.is_safe_to_reboot()) {
-||||||| 3101ec1
-        rows.push_back({host.name(), format_progress_bar(count_moved_vms(host), host.vm_count_at_start()),
-                        fmt::format("{}/{}", count_moved_vms(host), host.vm_count_at_start()),
-                        format_size(host.dirty_bytes()) + " dirty", client::format_first_blocker(host)});
-      } else if (finished_hosts_.insert(host.name()).second) {
-=======
         rows.push_back({host.name(), format_progress_bar(host.moved_vm_count(), host.vm_count_at_start()),
                         fmt::format("{}/{}", host.moved_vm_count(), host.vm_count_at_start()),
                         format_size(host.dirty_bytes()) + " dirty" + client::format_drain_progress(host),
                         client::format_first_blocker(host)});
-      } else if (finished_hosts_.insert(host.name()).second) {
->>>>>>> f59c5a9
+      } else if (std::exchange(verdicts_[host.name()], host.is_safe_to_reboot()) !=
+                 host.is_safe_to_reboot()) {
         display_.print_event(host.name() +
                              (host.is_safe_to_reboot()
                                   ? " is safe to reboot"

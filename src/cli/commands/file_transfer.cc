@@ -34,15 +34,6 @@ Result<Output> import_image(Invocation& invocation) {
   return Output(image);
 }
 
-<<<<<<< released
-Parameters make_export_parameters(Parameter source) {
-  return {std::move(source),
-          {"FILE", kPathType, "Output file; it appears only when complete", Arity::kRequired},
-          {"--force", kFlagType, "Replace FILE if it exists"}};
-}
-
-||||||| 3101ec1
-=======
 Result<Output> create_image(Invocation& invocation) {
   ASSIGN_OR_RETURN(const client::ApiClient* const client, invocation.get_client());
   v1::CreateImageRequest request;
@@ -55,7 +46,12 @@ Result<Output> create_image(Invocation& invocation) {
   return Output(image);
 }
 
->>>>>>> f59c5a9
+Parameters make_export_parameters(Parameter source) {
+  return {std::move(source),
+          {"FILE", kPathType, "Output file; it appears only when complete", Arity::kRequired},
+          {"--force", kFlagType, "Replace FILE if it exists"}};
+}
+
 Result<Output> export_volume(client::VolumeKind kind, Invocation& invocation) {
   ASSIGN_OR_RETURN(const client::ApiClient* const client, invocation.get_client());
   const bool has_volume_id = kind == client::VolumeKind::kVolumeId;

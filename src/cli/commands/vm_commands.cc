@@ -79,7 +79,15 @@ Result<Output> start_vm(Invocation& invocation) {
   return Output(vm);
 }
 
-<<<<<<< released
+Result<Output> set_anti_affinity(Invocation& invocation) {
+  v1::SetVmAntiAffinityRequest request;
+  request.set_name(invocation.get_string("NAME"));
+  const std::vector<std::string>& group_names = invocation.get_strings("GROUP");
+  request.mutable_groups()->Assign(group_names.begin(), group_names.end());
+  ASSIGN_OR_RETURN(const v1::Vm vm, invocation.call(client::kSetVmAntiAffinity, request));
+  return Output(vm);
+}
+
 // A repeated command waits for the migration that the first one started, unless it asks for something else.
 Result<v1::Migration> start_or_find_migration(Invocation& invocation, const v1::MigrateRequest& request) {
   Result<v1::Migration> started = invocation.call(client::kMigrateVm, request);
@@ -101,18 +109,6 @@ Result<v1::Migration> start_or_find_migration(Invocation& invocation, const v1::
   return started;
 }
 
-||||||| 3101ec1
-=======
-Result<Output> set_anti_affinity(Invocation& invocation) {
-  v1::SetVmAntiAffinityRequest request;
-  request.set_name(invocation.get_string("NAME"));
-  const std::vector<std::string>& group_names = invocation.get_strings("GROUP");
-  request.mutable_groups()->Assign(group_names.begin(), group_names.end());
-  ASSIGN_OR_RETURN(const v1::Vm vm, invocation.call(client::kSetVmAntiAffinity, request));
-  return Output(vm);
-}
-
->>>>>>> f59c5a9
 Result<Output> migrate_vm(Invocation& invocation) {
   v1::MigrateRequest request = make_migrate_request(invocation);
   if (invocation.has_argument("--hold-phase") != invocation.has_argument("--hold-duration")) {

@@ -14,52 +14,7 @@ constexpr uint64_t kDefaultQemuMemory = 512 * kMiB;
 // The host checks the limits of the values.
 Result<> apply_workload_setting(wire::WorkloadSpec& spec, const std::string& setting) {
   ASSIGN_OR_RETURN(const auto assignment, parse_assignment(setting));
-<<<<<<< released
-  const auto& [key, text] = assignment;
-  ASSIGN_OR_RETURN(const FieldDescriptor* const field, find_workload_field(key));
-  const google::protobuf::Reflection& reflection = *spec.GetReflection();
-  if (field->cpp_type() == FieldDescriptor::CPPTYPE_BOOL) {
-    RETURN_IF_ERROR(make_choice_type({"true", "false"}).validate(text));
-    reflection.SetBool(&spec, field, text == "true");
-  } else if (field->cpp_type() == FieldDescriptor::CPPTYPE_DOUBLE) {
-    ASSIGN_OR_RETURN(const double value, parse_number(text));
-    reflection.SetDouble(&spec, field, value);
-  } else if (field->cpp_type() == FieldDescriptor::CPPTYPE_UINT32) {
-    RETURN_IF_ERROR(make_integer_type(0, UINT32_MAX).validate(text));
-    reflection.SetUInt32(&spec, field, *parse_integer(text));
-  } else if (field->cpp_type() == FieldDescriptor::CPPTYPE_UINT64) {
-    ASSIGN_OR_RETURN(const uint64_t value, parse_quantity(*field, text));
-    reflection.SetUInt64(&spec, field, value);
-  } else if (field->number() == wire::WorkloadSpec::kSizesFieldNumber) {
-    return set_request_sizes(spec, text);
-  } else {
-    return make_error(ErrorCode::kInvalidArgument, "{} can be set only in a scenario or through the API",
-                      quote_text(key));
-  }
-  return {};
-||||||| 3101ec1
-  const auto& [key, text] = assignment;
-  ASSIGN_OR_RETURN(const FieldDescriptor* const field, find_workload_field(key));
-  const google::protobuf::Reflection& reflection = *spec.GetReflection();
-  if (field->cpp_type() == FieldDescriptor::CPPTYPE_BOOL) {
-    RETURN_IF_ERROR(make_choice_type({"true", "false"}).validate(text));
-    reflection.SetBool(&spec, field, text == "true");
-  } else if (field->cpp_type() == FieldDescriptor::CPPTYPE_DOUBLE) {
-    ASSIGN_OR_RETURN(const double value, parse_number(text));
-    reflection.SetDouble(&spec, field, value);
-  } else if (field->cpp_type() == FieldDescriptor::CPPTYPE_UINT32) {
-    RETURN_IF_ERROR(make_integer_type(0, UINT32_MAX).validate(text));
-    reflection.SetUInt32(&spec, field, *parse_integer(text));
-  } else if (field->cpp_type() == FieldDescriptor::CPPTYPE_UINT64) {
-    ASSIGN_OR_RETURN(const uint64_t value, parse_quantity(*field, text));
-    reflection.SetUInt64(&spec, field, value);
-  } else {
-    return set_request_sizes(spec, text);
-  }
-  return {};
-=======
   return workload::apply_setting(spec, assignment.first, assignment.second);
->>>>>>> f59c5a9
 }
 
 Result<> validate_workload_setting(const std::string& setting) {

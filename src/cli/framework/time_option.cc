@@ -37,32 +37,15 @@ Result<int64_t> parse_time(const std::string& text, TimeDirection direction) {
   if (const Result<Duration> duration = parse_duration(text)) {
     result = now + absl::FromChrono(direction == TimeDirection::kPast ? -*duration : *duration);
   }
-<<<<<<< released
-  for (const char* format : {"%Y-%m-%d %H:%M", "%Y-%m-%d%ET%H:%M"}) {
+  for (const char* format : {"%Y-%m-%d %H:%M", "%Y-%m-%d %H:%M:%S", "%Y-%m-%d%ET%H:%M"}) {
     if (absl::Time time; absl::ParseTime(format, text, &time, nullptr)) {
-      end_time = convert_local_time(absl::ToCivilSecond(time, absl::UTCTimeZone()));
-||||||| 3101ec1
-  for (const char* format : {"%Y-%m-%d %H:%M", "%Y-%m-%d%ET%H:%M", "%Y-%m-%d%ET%H:%M:%E*S%Ez"}) {
-    if (absl::Time time; absl::ParseTime(format, text, absl::LocalTimeZone(), &time, nullptr)) {
-      end_time = time;
-=======
-  for (const char* format :
-       {"%Y-%m-%d %H:%M", "%Y-%m-%d %H:%M:%S", "%Y-%m-%d%ET%H:%M", "%Y-%m-%d%ET%H:%M:%E*S%Ez"}) {
-    if (absl::Time time; absl::ParseTime(format, text, absl::LocalTimeZone(), &time, nullptr)) {
-      result = time;
->>>>>>> f59c5a9
+      result = convert_local_time(absl::ToCivilSecond(time, absl::UTCTimeZone()));
     }
   }
-<<<<<<< released
   if (absl::Time time; absl::ParseTime(absl::RFC3339_full, text, &time, nullptr)) {
-    end_time = time;
+    result = time;
   }
-  if (!end_time || absl::AbsDuration(*end_time - now) > kMaxDistance) {
-||||||| 3101ec1
-  if (!end_time || absl::AbsDuration(*end_time - now) > kMaxDistance) {
-=======
   if (!result || absl::AbsDuration(*result - now) > kMaxDistance) {
->>>>>>> f59c5a9
     return make_error(
         ErrorCode::kInvalidArgument,
         "{} is not a time within a year; expected a duration such as 4h, YYYY-MM-DD HH:MM in the "

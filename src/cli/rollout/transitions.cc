@@ -10,7 +10,6 @@
 namespace handoff::rollout {
 namespace {
 
-<<<<<<< released
 // Returns whether a drain may start. Otherwise it records the cause in `host`. The admission can be old, and
 // that of a retry does not check storage.
 Result<bool> check_drain_start(RolloutStep& step, v1::RolloutHost& host) {
@@ -23,8 +22,6 @@ Result<bool> check_drain_start(RolloutStep& step, v1::RolloutHost& host) {
   return host.reason().empty();
 }
 
-||||||| 3101ec1
-=======
 // A VM stays on a host that is done, or that the rollout does not cover. On a pending host it moves again,
 // and the later that is, the more likely a done host has capacity for it.
 void add_destination_preferences(const RolloutStep& step, v1::DrainRequest& request) {
@@ -49,7 +46,6 @@ void add_destination_preferences(const RolloutStep& step, v1::DrainRequest& requ
   }
 }
 
->>>>>>> f59c5a9
 // Each host has its own drain, which ends, fails and is cancelled independently.
 Result<> start_drain(RolloutStep& step, v1::RolloutHost& host) {
   ASSIGN_OR_RETURN(const bool may_start, check_drain_start(step, host));
@@ -86,22 +82,12 @@ Result<> poll_drain(RolloutStep& step, v1::RolloutHost& host) {
   observation.has_shared_capacity |= std::ranges::count_if(step.rollout.hosts(), is_out_of_service) > 1;
   const std::string stop_reason = find_stop_reason(step.rollout);
   const std::string blocker = client::format_first_blocker(drain->hosts(0));
-<<<<<<< released
   // A drain that the operator has started or joined outlives the rollout.
   const bool is_own_drain = drain->request().rollout() == step.rollout.name();
   if (drain->end_time_ns() == 0 && (is_own_drain || stop_reason.empty())) {
-    host.set_reason(fmt::format("{} of {} VMs remain{}{}", drain->remaining_vm_count(),
-                                drain->vm_count_at_start(), blocker.empty() ? "" : "; ", blocker));
-||||||| 3101ec1
-  if (drain->end_time_ns() == 0) {
-    host.set_reason(fmt::format("{} of {} VMs remain{}{}", drain->remaining_vm_count(),
-                                drain->vm_count_at_start(), blocker.empty() ? "" : "; ", blocker));
-=======
-  if (drain->end_time_ns() == 0) {
     host.set_reason(fmt::format("{} of {} VMs remain{}{}{}", drain->remaining_vm_count(),
                                 drain->vm_count_at_start(), client::format_time_left(*drain),
                                 blocker.empty() ? "" : "; ", blocker));
->>>>>>> f59c5a9
     if (!stop_reason.empty()) {
       RETURN_IF_ERROR(step.client.call(client::kCancelDrain, request));
     }

@@ -131,5 +131,5 @@ def test_a_workload_setting_without_a_text_form_is_refused():
 
 
 def test_the_version_is_that_of_the_latest_section_of_the_changelog():
-    changelog = (Path(__file__).parents[2] / "CHANGELOG.md").read_text()
+    changelog = (Path(__file__).parents[3] / "CHANGELOG.md").read_text()
     assert re.search(r"^## (.*)", changelog, re.MULTILINE)[1] == cli.run_json("--version")["version"]

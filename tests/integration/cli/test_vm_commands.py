@@ -1,12 +1,7 @@
-<<<<<<< released
-from harness.cluster import LONG_HANDOFF_LIMITS
-||||||| 3101ec1
-=======
 import os
 import signal
 
 from harness.cluster import LONG_HANDOFF_LIMITS
->>>>>>> f59c5a9
 from harness.polling import wait_until
 
 
@@ -80,7 +75,6 @@ def test_vms_run_again_after_down_and_up(cluster):
     cluster.wait_for_requests("web")
     cluster.run_json("vm", "stop", "web")
     assert cluster.check_history()["boot_count"] == 2
-<<<<<<< released
 
 
 def test_a_repeated_migrate_command_waits_for_the_same_migration(cluster):
@@ -91,8 +85,6 @@ def test_a_repeated_migrate_command_waits_for_the_same_migration(cluster):
     assert "is migrating" in cluster.expect_error(*command, "--to=host-1", "--bandwidth=1MiB/s")
     repeated = cluster.run_json(*command, "--to=host-1")
     assert (repeated["id"], repeated["outcome"]) == (started["id"], "completed")
-||||||| 3101ec1
-=======
 
 
 def test_history_explains_a_crash_a_storage_stall_and_a_drain(cluster):
@@ -120,4 +112,3 @@ def test_history_explains_a_crash_a_storage_stall_and_a_drain(cluster):
     cluster.expect_error("vm", "history", "vm", "--since", "1h", "--until", "2h", exit_code=2)
     cluster.expect_error("vm", "history", "vm", "--since", "yesterday", exit_code=2)
     assert "does not exist" in cluster.expect_error("vm", "history", "other")
->>>>>>> f59c5a9

@@ -6,56 +6,6 @@ from harness.alerts import list_alerts
 from harness.polling import wait_until
 from harness.rollouts import GatedCommand, start_runner
 
-<<<<<<< released
-||||||| 3101ec1
-RULES_PATH = Path(__file__).parents[2] / "packaging/prometheus/handoff-alerts.yml"
-
-
-def list_alerts(cluster):
-    """Returns the firing alerts as sorted strings, each with the host, rollout and VM that it names."""
-    address = cluster.get_nodes()["controller-0"]["metrics_address"]
-    connection = http.client.HTTPConnection(address, timeout=60)
-    connection.request("GET", "/metrics")
-    samples = re.findall(r"^(\w+(?:\{.*\})?) (\S+)$", connection.getresponse().read().decode(), re.MULTILINE)
-    connection.close()
-    test_path = cluster.directory / "rules-test.json"
-    test_path.write_text(json.dumps({"rule_files": [str(RULES_PATH)], "tests": [{
-        "interval": "1m",
-        "input_series": [{"series": series, "values": f"{value}+0x60"} for series, value in samples],
-        "promql_expr_test": [{"expr": 'ALERTS{alertstate="firing"}', "eval_time": "1h"}]}]}))
-    # promtool prints the samples because the test expects none.
-    result = run_program("promtool", "test", "rules", test_path, exit_code=None)
-    alerts = [" ".join(re.findall(r'\b(?:alertname|host|rollout|vm)="(.*?)"', labels))
-              for labels in re.findall(r"\{(__name__.*?)\}", result.stdout + result.stderr)]
-    # Every local cluster has this one.
-    alerts.remove("HandoffTooFewStorageMachines")
-    return sorted(alerts)
-
-=======
-RULES_PATH = Path(__file__).parents[3] / "packaging/prometheus/handoff-alerts.yml"
-
-
-def list_alerts(cluster):
-    """Returns the firing alerts as sorted strings, each with the host, rollout and VM that it names."""
-    address = cluster.get_nodes()["controller-0"]["metrics_address"]
-    connection = http.client.HTTPConnection(address, timeout=60)
-    connection.request("GET", "/metrics")
-    samples = re.findall(r"^(\w+(?:\{.*\})?) (\S+)$", connection.getresponse().read().decode(), re.MULTILINE)
-    connection.close()
-    test_path = cluster.directory / "rules-test.json"
-    test_path.write_text(json.dumps({"rule_files": [str(RULES_PATH)], "tests": [{
-        "interval": "1m",
-        "input_series": [{"series": series, "values": f"{value}+0x60"} for series, value in samples],
-        "promql_expr_test": [{"expr": 'ALERTS{alertstate="firing"}', "eval_time": "1h"}]}]}))
-    # promtool prints the samples because the test expects none.
-    result = run_program("promtool", "test", "rules", test_path, exit_code=None)
-    alerts = [" ".join(re.findall(r'\b(?:alertname|host|rollout|vm)="(.*?)"', labels))
-              for labels in re.findall(r"\{(__name__.*?)\}", result.stdout + result.stderr)]
-    # Every local cluster has this one.
-    alerts.remove("HandoffTooFewStorageMachines")
-    return sorted(alerts)
-
->>>>>>> f59c5a9
 
 def wait_for_alerts(cluster, *expected):
     wait_until(lambda: list_alerts(cluster) == list(expected), f"the alerts are {expected}")

@@ -1,13 +1,9 @@
 """The procedures of the deployment guide and the runbook, with the installed programs and templates."""
 
 import random
-<<<<<<< released
-import shutil
-||||||| 3101ec1
-=======
 import re
+import shutil
 import subprocess
->>>>>>> f59c5a9
 
 from harness.nbd_client import connect_to_export
 from harness.polling import wait_until

@@ -87,20 +87,10 @@ def test_prometheus_scrapes_every_daemon_and_evaluates_the_alerts(deployment, pr
     used_names = set(re.findall(r"handoff_\w+", " ".join(texts)))
     assert used_names - set(prometheus.call_api("label/__name__/values")) == FAULT_SERIES | PROGRESS_SERIES
     program = (deployment.prefix / "bin/handoff-controller").read_bytes()
-<<<<<<< released
-    assert all(name.encode() + b"\0" in program for name in FAULT_SERIES)
-    headings = re.findall("^## (.*)", (documents / "runbook.md").read_text().lower(), re.MULTILINE)
-    anchors = {heading.replace(" ", "-") for heading in headings}
-    assert {rule["annotations"]["runbook"] for rule in group["rules"]} <= anchors
-||||||| 3101ec1
-    assert all(name.encode() + b"\0" in program for name in FAULT_SERIES)
-    headings = re.findall("^## (.*)", (documents / "runbook.md").read_text().lower(), re.MULTILINE)
-    assert {rule["annotations"]["runbook"].replace("-", " ") for rule in group["rules"]} <= set(headings)
-=======
     assert all(name.encode() + b"\0" in program for name in FAULT_SERIES | PROGRESS_SERIES)
     headings = re.findall("^## (.*)", (documents / "guides/runbook.md").read_text().lower(), re.MULTILINE)
-    assert {rule["annotations"]["runbook"].replace("-", " ") for rule in group["rules"]} <= set(headings)
->>>>>>> f59c5a9
+    anchors = {heading.replace(" ", "-") for heading in headings}
+    assert {rule["annotations"]["runbook"] for rule in group["rules"]} <= anchors
 
     prometheus.wait_for_result('absent(ALERTS{alertname=~".*(Down|Unreachable|Unavailable|NoLeader)"})')
     deployment.stop_nodes("storage-0", "storage-1")

@@ -77,26 +77,12 @@ def find_highest_file_numbers(cluster):
 def test_promises_hold_under_random_commands_and_faults(make_cluster, has_slow_server):
     seed = get_seed()
     generator = random.Random(seed)
-<<<<<<< released
     cluster = make_cluster(program_directory=PROGRAM_DIRECTORY)
-    max_replica_wait = MAX_REPLICA_WAITS.get(seed % 4)
-||||||| 3101ec1
-    cluster = make_cluster(program_directory="test-bin" if "HANDOFF_REMOVED_GUARD" in os.environ else "bin")
-    max_replica_wait = MAX_REPLICA_WAITS.get(seed % 4)
-=======
-    cluster = make_cluster(program_directory="test-bin" if "HANDOFF_REMOVED_GUARD" in os.environ else "bin")
     max_replica_wait = MAX_REPLICA_WAITS[seed % len(MAX_REPLICA_WAITS)] if has_slow_server else None
->>>>>>> f59c5a9
     down_timeout = start_random_cluster(cluster, generator, max_replica_wait)
     # Each disk has a process, because its clients saturate one interpreter.
     with multiprocessing.Manager() as manager, multiprocessing.Pool(DISK_COUNT) as pool:
-<<<<<<< released
         faults = FaultInjector(cluster, generator, manager.dict())
-||||||| 3101ec1
-        faults = FaultInjector(cluster, generator, manager.dict(), has_slow_server=bool(max_replica_wait))
-=======
-        faults = FaultInjector(cluster, generator, manager.dict(), has_slow_server)
->>>>>>> f59c5a9
         faults.after_round = MistakeInjector(faults, random.Random(seed), down_timeout == "10m").inject_next
         faults_ended = manager.Event()
         operators = [DiskOperator(cluster, f"disk-{index}", random.Random(generator.random()),
@@ -121,8 +107,8 @@ def test_promises_hold_under_random_commands_and_faults(make_cluster, has_slow_s
 
 
 @pytest.mark.parametrize("platform", ["physical", "virtual"])
-@pytest.mark.parametrize("seed", SEEDS)
-def test_promises_hold_with_etcd_restores_power_losses_and_rollbacks(make_cluster, seed, platform):
+def test_promises_hold_with_etcd_restores_power_losses_and_rollbacks(make_cluster, platform):
+    seed = get_seed()
     generator = random.Random(f"{seed} {platform}")
     cluster = make_cluster(program_directory=PROGRAM_DIRECTORY)
     cluster.start("--hosts", len(HOSTS) + 1, "--storage", generator.choice([3, 4, 5]), "--platform", platform,

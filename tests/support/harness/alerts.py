@@ -7,7 +7,7 @@ from pathlib import Path
 
 from harness.programs import run_program
 
-RULES_PATH = Path(__file__).parents[2] / "packaging/prometheus/handoff-alerts.yml"
+RULES_PATH = Path(__file__).parents[3] / "packaging/prometheus/handoff-alerts.yml"
 
 
 def list_alerts(cluster, overridden_samples=None):

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from harness.qemu import write_qemu_program
 
-SOURCE_DIRECTORY = Path(__file__).parents[2] / "src"
+SOURCE_DIRECTORY = Path(__file__).parents[3] / "src"
 
 
 def write_padding_qemu_program(directory, version):
