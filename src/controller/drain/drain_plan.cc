@@ -58,15 +58,8 @@ bool is_unreachable(const Host& host) {
 }
 
 bool is_movable(const Group& group, const Host& source) {
-<<<<<<< released
   return group.record.has_vm() && source.is_reporting() && !is_unreachable(source) &&
-         !source.stall_reasons.contains(group.get_id());
-||||||| 3101ec1
-  return group.record.has_vm() && source.is_reporting() && !source.stall_reasons.contains(group.get_id());
-=======
-  return group.record.has_vm() && source.is_reporting() && !source.stall_reasons.contains(group.get_id()) &&
-         check_vm_is_portable(group.record);
->>>>>>> f59c5a9
+         !source.stall_reasons.contains(group.get_id()) && check_vm_is_portable(group.record);
 }
 
 CapacityReservations::Claims list_claims(const Inventory& inventory, const v1::DrainRequest& request,

@@ -48,6 +48,18 @@ Result<> check_is_repetition(const v1::Drain& drain, const v1::DrainRequest& req
   return {};
 }
 
+void record_start(stored::DrainHost& record, const Inventory& inventory, const Host& host,
+                  const v1::DrainRequest& request) {
+  record.clear_was_uncordoned();
+  *record.mutable_status() = make_drain_host(inventory, host, request);
+  for (const GroupId group_id : host.group_ids) {
+    if (const stored::Group& group = inventory.groups.at(group_id)->record;
+        group.has_vm() && group.has_owner()) {
+      (*record.mutable_restart_counts())[group_id] = group.restart_count();
+    }
+  }
+}
+
 void withdraw_verdict(v1::DrainHost& status) {
   status.set_is_safe_to_reboot(false);
   add_blocker(status, "host", status.name(), "it was uncordoned after its drain had ended");
@@ -94,8 +106,7 @@ Result<std::shared_ptr<Drain>> DrainScheduler::start_drain(const v1::DrainReques
       cordon_drained_hosts(inventory_, request);
       // The operator now depends on the drain, so the rollout must not cancel it.
       if (request.rollout().empty() && !record.request().rollout().empty()) {
-        active.drain->record.mutable_request()->clear_rollout();
-        inventory_.save_record(record);
+        inventory_.edit_record(*active.drain)->mutable_request()->clear_rollout();
       }
       return active.drain;
     }
@@ -109,16 +120,9 @@ Result<std::shared_ptr<Drain>> DrainScheduler::start_drain(const v1::DrainReques
   auto drain = inventory_.drains[drain_id] = std::make_shared<Drain>();
   cordon_drained_hosts(inventory_, request);
   for (const std::string& name : request.hosts()) {
-    const Host& host = *inventory_.hosts.at(name);
     const auto record = inventory_.edit_record(drain->hosts[name]);
     record->set_drain_id(drain_id);
-    *record->mutable_status() = make_drain_host(inventory_, host, request);
-    for (const GroupId group_id : host.group_ids) {
-      if (const stored::Group& group = inventory_.groups.at(group_id)->record;
-          group.has_vm() && group.has_owner()) {
-        (*record->mutable_restart_counts())[group_id] = group.restart_count();
-      }
-    }
+    record_start(*record, inventory_, *inventory_.hosts.at(name), request);
   }
   // Written last, so that a stored drain always has all of its hosts.
   {
@@ -159,40 +163,32 @@ void DrainScheduler::activate_drain(const std::shared_ptr<Drain>& drain) {
   examine_all_hosts(*drain);
 }
 
-<<<<<<< released
 void DrainScheduler::record_uncordon(const std::string& host_name) {
   for (const auto& [drain_id, active] : active_drains_) {
     const auto host = active.drain->hosts.find(host_name);
-    if (host != active.drain->hosts.end() && !host->second.was_uncordoned()) {
-      stored::DrainHost& record = host->second;
-      record.set_was_uncordoned(true);
-      withdraw_verdict(*record.mutable_status());
-      inventory_.save_record(record);
+    if (host != active.drain->hosts.end() && !host->second.record.was_uncordoned()) {
+      const auto record = inventory_.edit_record(host->second);
+      record->set_was_uncordoned(true);
+      withdraw_verdict(*record->mutable_status());
     }
   }
 }
 
 Result<> DrainScheduler::restart_uncordoned_hosts(const std::shared_ptr<Drain>& drain) {
-  for (const auto& [name, record] : drain->hosts) {
-    RETURN_IF_ERROR(record.was_uncordoned() ? check_not_draining(name) : Result<>());
+  for (const auto& [name, host] : drain->hosts) {
+    RETURN_IF_ERROR(host.record.was_uncordoned() ? check_not_draining(name) : Result<>());
   }
-  for (auto& [name, record] : drain->hosts) {
-    if (record.was_uncordoned()) {
-      record.clear_was_uncordoned();
-      *record.mutable_status() = make_drain_host(*inventory_.hosts.at(name));
-      inventory_.save_record(record);
+  for (auto& [name, host] : drain->hosts) {
+    if (host.record.was_uncordoned()) {
+      record_start(*inventory_.edit_record(host), inventory_, *inventory_.hosts.at(name),
+                   drain->record.request());
     }
   }
   activate_drain(drain);
   return {};
 }
 
-void DrainScheduler::stop_drain(Drain& drain, v1::DrainState state) {
-||||||| 3101ec1
-void DrainScheduler::stop_drain(Drain& drain, v1::DrainState state) {
-=======
 void DrainScheduler::stop_drain(Drain& drain, v1::DrainState state, const std::string& cancelled_by) {
->>>>>>> f59c5a9
   if (drain.record.state() == v1::DRAIN_STATE_RUNNING) {
     {
       const auto record = inventory_.edit_record(drain);
@@ -225,31 +221,17 @@ void DrainScheduler::record_migration_end(const v1::Migration& migration) {
 }
 
 v1::Drain DrainScheduler::describe_drain(const Drain& drain) const {
-<<<<<<< released
-  v1::Drain summary = summarize_drain(context_, drain);
+  v1::Drain summary = summarize_drain(context_, drain, [&](const std::string& name) {
+    return active_drains_.at(drain.get_id()).hosts.at(name).describe_progress();
+  });
   for (v1::DrainHost& status : *summary.mutable_hosts()) {
-    if (!status.is_finished()) {
-      active_drains_.at(summary.id()).hosts.at(status.name()).add_waiting_vms(status);
-    } else if (const auto host = inventory_.find_host(status.name());
-               host && status.is_safe_to_reboot() &&
-               (!(*host)->record.is_cordoned() || !(*host)->group_ids.empty())) {
+    if (const auto host = inventory_.find_host(status.name());
+        host && status.is_safe_to_reboot() &&
+        (!(*host)->record.is_cordoned() || !(*host)->group_ids.empty())) {
       withdraw_verdict(status);
     }
   }
   return summary;
-||||||| 3101ec1
-  v1::Drain summary = summarize_drain(context_, drain);
-  for (v1::DrainHost& status : *summary.mutable_hosts()) {
-    if (!status.is_finished()) {
-      active_drains_.at(summary.id()).hosts.at(status.name()).add_waiting_vms(status);
-    }
-  }
-  return summary;
-=======
-  return summarize_drain(context_, drain, [&](const std::string& name) {
-    return active_drains_.at(drain.get_id()).hosts.at(name).describe_progress();
-  });
->>>>>>> f59c5a9
 }
 
 Result<> DrainScheduler::check_not_draining(const std::string& host_name) const {

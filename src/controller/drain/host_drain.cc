@@ -88,7 +88,6 @@ bool HostDrain::is_movable(const Group& group) const {
 
 HostDrain::StartResult HostDrain::start_next_migration(TimePoint& wake_time) {
   const TimePoint now = get_time();
-<<<<<<< released
   // The destinations may share the source's outage, and return after it.
   if (!host_->is_reporting()) {
     for (auto& [name, attempts] : attempts_) {
@@ -96,39 +95,20 @@ HostDrain::StartResult HostDrain::start_next_migration(TimePoint& wake_time) {
     }
   }
   // A placement that fails may examine every host, so its failure is reused for the VMs of the same size,
-  // machine and bridges.
-  std::map<std::pair<int64_t, std::string>, Error> errors_by_demand;
-  for (const uint64_t group_id : host_->group_ids) {
-    Group& group = *context_.inventory.groups.at(group_id);
-||||||| 3101ec1
-  // A placement that fails may examine every host, so its failure is reused for the VMs of the same size and
-  // machine.
-  std::map<std::pair<int64_t, std::string>, Error> errors_by_demand;
-  for (const uint64_t group_id : host_->group_ids) {
-    Group& group = *context_.inventory.groups.at(group_id);
-=======
-  // A placement that fails may examine every host, so its failure is reused for the VMs of the same size,
-  // machine and anti-affinity groups.
+  // machine, bridges and anti-affinity groups.
   std::map<std::tuple<int64_t, std::string, std::vector<std::string> >, Error> errors_by_demand;
   for (Group* const candidate : list_groups_in_drain_order(context_.inventory, *host_)) {
     Group& group = *candidate;
->>>>>>> f59c5a9
     if (group.is_busy() || !group.record.opening_host().empty() || !is_movable(group)) {
       continue;
     }
     VmAttempts& attempts = attempts_[group.get_name()];
     if (attempts.retry_time <= now) {
-<<<<<<< released
-      std::pair key(group.demand.memory_bytes, group.record.vm().qemu().machine().SerializeAsString());
+      std::tuple key(group.demand.memory_bytes, group.record.vm().qemu().machine().SerializeAsString(),
+                     group.demand.anti_affinity_groups);
       for (const wire::BridgeRequirement& bridge : group.demand.bridges) {
-        bridge.AppendToString(&key.second);
+        bridge.AppendToString(&std::get<std::string>(key));
       }
-||||||| 3101ec1
-      const std::pair key(group.demand.memory_bytes, group.record.vm().qemu().machine().SerializeAsString());
-=======
-      const std::tuple key(group.demand.memory_bytes, group.record.vm().qemu().machine().SerializeAsString(),
-                           group.demand.anti_affinity_groups);
->>>>>>> f59c5a9
       if (!errors_by_demand.contains(key) || destinations_.has_reservation(group)) {
         const Result<> start = start_migration(group, attempts, wake_time);
         if (start || start.error().code == ErrorCode::kLimitExceeded) {
@@ -363,7 +343,7 @@ Task<> HostDrain::confirm_completion() {
     const bool is_transient = list_blockers(host_status, status);
     const Duration idle_duration = get_time() - start_time;
     // Such a VM becomes movable when its host returns, or is restarted elsewhere.
-    const bool has_waiting_vm = std::ranges::any_of(host_->group_ids, [this](uint64_t group_id) {
+    const bool has_waiting_vm = std::ranges::any_of(host_->group_ids, [this](GroupId group_id) {
       return needs_migration(*context_.inventory.groups.at(group_id));
     });
     const Duration timeout =

@@ -37,7 +37,8 @@ void LoadMonitor::record_sample() {
     // The nodes report the last load of an operation after its end.
     sampling_end_time_ = get_time() + ReportHistory::kMaxReportGap;
   }
-  if (get_time() < sampling_end_time_) {
+  // While the catalog is read-only, the writes of samples would only accumulate.
+  if (get_time() < sampling_end_time_ && inventory_.check_writable()) {
     store_sample(take_sample(), !is_active);
   } else {
     memory_sends_.record_value(migrations_.get_statistics().memory_sent_bytes);

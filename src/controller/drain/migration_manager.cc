@@ -34,32 +34,16 @@ wire::MigrationStatus make_final_status(const v1::Migration& migration, wire::Mi
   return status;
 }
 
-<<<<<<< released
 bool is_start_unanswered(const v1::Migration& migration) {
   return migration.status().outcome() == wire::MIGRATION_OUTCOME_FAILED &&
          migration.status().phase() == wire::MIGRATION_PHASE_QUEUED;
 }
 
-void record_progress(v1::Migration& migration, wire::MigrationStatus status) {
-  migration.clear_estimated_remaining_ns();
-  if (status.outcome() == wire::MIGRATION_OUTCOME_PENDING &&
-      status.writeback_bytes_per_second() > status.dirty_bytes_per_second()) {
-    const double net_rate = status.writeback_bytes_per_second() - status.dirty_bytes_per_second();
-    migration.set_estimated_remaining_ns(std::min(1e9 * status.dirty_bytes() / net_rate, 1e18));
-||||||| 3101ec1
-void record_progress(v1::Migration& migration, wire::MigrationStatus status) {
-  migration.clear_estimated_remaining_ns();
-  if (status.outcome() == wire::MIGRATION_OUTCOME_PENDING &&
-      status.writeback_bytes_per_second() > status.dirty_bytes_per_second()) {
-    const double net_rate = status.writeback_bytes_per_second() - status.dirty_bytes_per_second();
-    migration.set_estimated_remaining_ns(std::min(1e9 * status.dirty_bytes() / net_rate, 1e18));
-=======
 // Returns nullopt unless the backlog is known to shrink.
 std::optional<double> compute_remaining_seconds(uint64_t remaining_bytes, uint64_t send_rate,
                                                 uint64_t dirty_rate) {
   if (remaining_bytes == 0) {
     return 0;
->>>>>>> f59c5a9
   }
   return send_rate > dirty_rate
              ? std::optional(static_cast<double>(remaining_bytes) / (send_rate - dirty_rate))
@@ -135,42 +119,13 @@ Result<std::shared_ptr<const v1::Migration>> MigrationManager::start_migration(
 
   // Hosts remember migration IDs. Following the wall clock keeps a recovered catalog from reusing one.
   const uint64_t wall_time_ms = context_.get_wall_time_ns() / 1'000'000;
-<<<<<<< released
   uint64_t next_id = inventory_.cluster.last_migration_id() + 1;
   // If the clock is behind, the IDs that follow the stored one may have been used in lost transactions.
   if (!std::exchange(has_issued_id_, true) && wall_time_ms < next_id) {
     constexpr uint64_t kMaxIdGap = uint64_t{1} << 30;
     next_id += context_.runtime.generate_random() % kMaxIdGap;
   }
-  inventory_.cluster.set_last_migration_id(std::max(next_id, wall_time_ms));
-  auto migration = std::make_shared<v1::Migration>(std::move(prototype));
-  migration->set_id(inventory_.cluster.last_migration_id());
-  *(group.record.has_vm() ? migration->mutable_vm() : migration->mutable_disk()) = group.get_name();
-  migration->set_source_host(source_name);
-  migration->set_start_time_ns(context_.get_wall_time_ns());
-  migration->mutable_status()->set_migration_id(migration->id());
-  migration->mutable_status()->set_group_id(group.get_id());
-  inventory_.save_record(inventory_.cluster);
-  inventory_.save_record(*migration);
-  inventory_.migrations[migration->id()] = group.migration = migration;
-  inventory_.index_group(group);
-||||||| 3101ec1
-  inventory_.cluster.set_last_migration_id(
-      std::max(inventory_.cluster.last_migration_id() + 1, wall_time_ms));
-  auto migration = std::make_shared<v1::Migration>(std::move(prototype));
-  migration->set_id(inventory_.cluster.last_migration_id());
-  *(group.record.has_vm() ? migration->mutable_vm() : migration->mutable_disk()) = group.get_name();
-  migration->set_source_host(source_name);
-  migration->set_start_time_ns(context_.get_wall_time_ns());
-  migration->mutable_status()->set_migration_id(migration->id());
-  migration->mutable_status()->set_group_id(group.get_id());
-  inventory_.save_record(inventory_.cluster);
-  inventory_.save_record(*migration);
-  inventory_.migrations[migration->id()] = group.migration = migration;
-  inventory_.index_group(group);
-=======
-  inventory_.edit_cluster()->set_last_migration_id(
-      std::max(inventory_.cluster.last_migration_id() + 1, wall_time_ms));
+  inventory_.edit_cluster()->set_last_migration_id(std::max(next_id, wall_time_ms));
   prototype.set_id(inventory_.cluster.last_migration_id());
   *(group.record.has_vm() ? prototype.mutable_vm() : prototype.mutable_disk()) = group.get_name();
   prototype.set_source_host(source_name);
@@ -180,7 +135,6 @@ Result<std::shared_ptr<const v1::Migration>> MigrationManager::start_migration(
   prototype.mutable_status()->set_group_id(group.get_id());
   inventory_.add_migration(group, std::move(prototype));
   auto migration = group.migration;
->>>>>>> f59c5a9
   activate_migration(inventory_.groups.at(group.get_id()), options);
   return migration;
 }
@@ -264,40 +218,30 @@ Task<> MigrationManager::wait_for_outcome(std::shared_ptr<const v1::Migration> m
   }
 }
 
-<<<<<<< released
 // Two hosts that were cut off together have kept their handoff, but not their leases.
 void MigrationManager::cancel_ended_migrations(const wire::HostStatus& status) {
-  std::set<uint64_t> migration_ids;
+  std::set<MigrationId> migration_ids;
   if (auto unanswered = unanswered_ids_.extract(status.name())) {
     migration_ids = std::move(unanswered.mapped());
   }
   for (const wire::MigrationStatus& reported : status.migrations()) {
-    migration_ids.insert(reported.migration_id());
+    migration_ids.emplace(reported.migration_id());
   }
-  for (const uint64_t migration_id : migration_ids) {
+  for (const MigrationId migration_id : migration_ids) {
     const auto migration = inventory_.find_migration(migration_id).value_or(nullptr);
     if (migration && migration->status().outcome() == wire::MIGRATION_OUTCOME_FAILED &&
         migration->source_host() == status.name()) {
       tasks_.spawn([this, migration]() -> Task<> {
         if (!co_await send_cancellation(*migration, migration->source_host())) {
-          unanswered_ids_[migration->source_host()].insert(migration->id());
+          unanswered_ids_[migration->source_host()].emplace(migration->id());
         }
       });
     }
   }
 }
 
-void MigrationManager::erase_migration(uint64_t migration_id) {
-  inventory_.erase_record(*inventory_.migrations.at(migration_id));
-  inventory_.migrations.erase(migration_id);
-||||||| 3101ec1
-void MigrationManager::erase_migration(uint64_t migration_id) {
-  inventory_.erase_record(*inventory_.migrations.at(migration_id));
-  inventory_.migrations.erase(migration_id);
-=======
 void MigrationManager::erase_migration(MigrationId migration_id) {
   inventory_.erase_migration(migration_id);
->>>>>>> f59c5a9
   finished_ids_.erase(migration_id);
 }
 
@@ -316,19 +260,13 @@ Task<> MigrationManager::run_migration(ActiveMigration active,
   auto first_request =
       start_options ? send_start(group, *start_options) : fetch_progress(group, 0s, kHostCallTimeout);
   wire::MigrationStatus status = co_await poll_source(group, co_await first_request);
-<<<<<<< released
-||||||| 3101ec1
-  cancellation.cancel_all();
-=======
-  cancellation.cancel_all();
   if (status.outcome() == wire::MIGRATION_OUTCOME_COMPLETED) {
     // The next migration need not wait until the guest has answered on its network.
     release_slots(*group.migration);
   }
->>>>>>> f59c5a9
   co_await record_ownership(group, status);
   while (status.outcome() == wire::MIGRATION_OUTCOME_PENDING) {
-    record_progress(*group.migration, std::move(status));
+    record_progress(group, *group.migration, std::move(status));
     co_await sleep_for(kProgressInterval);
     status = co_await poll_source(group, co_await fetch_progress(group, 0s, kHostCallTimeout));
     co_await record_ownership(group, status);
@@ -351,7 +289,7 @@ Task<Result<wire::MigrationStatus>> MigrationManager::send_start(Group& group,
   *request.mutable_known_destination_status() = destination.known_status;
   const uint64_t source_limit = find_source_bandwidth_limit(inventory_, migration.source_host());
   request.set_source_max_bytes_per_second(source_limit);
-  // A host of version 1 limits only each migration. The rollout that upgrades it still has to drain it.
+  // A host of version 0.2.0 limits only each migration. The rollout that upgrades it still has to drain it.
   if (source_limit != 0 && !inventory_.hosts.at(migration.source_host())->link_bytes_per_second) {
     const uint64_t share = std::max<uint64_t>(1, source_limit / kDefaultMigrationLimit.max_busy);
     options.set_max_bytes_per_second(
@@ -415,18 +353,12 @@ Task<wire::MigrationStatus> MigrationManager::poll_source(const Group& group,
           wait_duration = std::clamp((get_time() - start_time) / 2, kMinProgressInterval, kProgressInterval);
         }
       }
-<<<<<<< released
       const bool is_committing = status->phase() == wire::MIGRATION_PHASE_COMMIT;
       relay_time = is_committing ? std::min(relay_time, get_time() + kInDoubtTimeout) : kNoDeadline;
-      record_progress(migration, std::move(*status));
+      record_progress(group, migration, std::move(*status));
       if (get_time() >= relay_time) {
         co_await relay_resumption(group);
       }
-||||||| 3101ec1
-      record_progress(migration, std::move(*status));
-=======
-      record_progress(group, migration, std::move(*status));
->>>>>>> f59c5a9
     } else if (const bool is_unknown = status.error().code == ErrorCode::kNotFound;
                (is_unknown && is_start_prevented) || source.is_timed_out || get_time() >= deadline) {
       co_return make_final_status(migration, wire::MIGRATION_OUTCOME_FAILED, status.error().message);
@@ -441,11 +373,10 @@ Task<wire::MigrationStatus> MigrationManager::poll_source(const Group& group,
   co_return std::move(*status);
 }
 
-<<<<<<< released
 // Reads the ownership log for a source in doubt that cannot. The source decides, because only it knows
 // whether it has revoked its commit and runs the guest.
 Task<> MigrationManager::relay_resumption(const Group& group) {
-  if (co_await authority_.has_committed_resumption(group, group.migration->id())) {
+  if (co_await authority_.has_committed_resumption(group, MigrationId(group.migration->id()))) {
     wire::GetMigrationRequest request;
     request.set_migration_id(group.migration->id());
     request.set_group_id(group.get_id());
@@ -455,8 +386,6 @@ Task<> MigrationManager::relay_resumption(const Group& group) {
   }
 }
 
-||||||| 3101ec1
-=======
 void MigrationManager::record_progress(const Group& group, const v1::Migration& migration,
                                        wire::MigrationStatus status) {
   v1::Migration& record = inventory_.edit_without_saving(migration);
@@ -495,7 +424,6 @@ void MigrationManager::release_slots(const v1::Migration& migration) {
   }
 }
 
->>>>>>> f59c5a9
 void MigrationManager::set_idle(const v1::Migration& migration, bool is_idle) {
   if (std::exchange(active_migrations_.at(MigrationId(migration.id())).is_idle, is_idle) != is_idle) {
     const int change = is_idle ? 1 : -1;
@@ -607,8 +535,7 @@ Task<> MigrationManager::record_destination(Group& group, const wire::MigrationS
     destination.set_epoch(group.record.epoch() + 1);
   }
   if (destination.epoch() > group.record.epoch()) {
-    record_owner(group.record, migration.destination_host(), destination);
-    inventory_.save_group(group);
+    record_owner(*inventory_.edit_record(group), migration.destination_host(), destination);
   }
 }
 
@@ -624,24 +551,7 @@ Task<> MigrationManager::record_ownership(Group& group, wire::MigrationStatus& s
                                "the source host never started the migration, or has restarted");
   }
   if (is_completed) {
-<<<<<<< released
     co_await record_destination(group, status);
-||||||| 3101ec1
-    wire::GroupStatus destination = status.destination_group();
-    destination.set_epoch(std::max(destination.epoch(), group.record.epoch() + 1));
-    record_owner(group.record, migration.destination_host(), destination);
-    inventory_.save_group(group);
-    if (!status.has_destination_group()) {
-      co_await groups_.refresh_group(group);
-    }
-=======
-    wire::GroupStatus destination = status.destination_group();
-    destination.set_epoch(std::max(destination.epoch(), group.record.epoch() + 1));
-    record_owner(*inventory_.edit_record(group), migration.destination_host(), destination);
-    if (!status.has_destination_group()) {
-      co_await groups_.refresh_group(group);
-    }
->>>>>>> f59c5a9
   } else if (status.outcome() == wire::MIGRATION_OUTCOME_FAILED) {
     const auto [is_in_progress, owner_status] = co_await find_owner(group);
     if (is_in_progress) {
@@ -696,16 +606,6 @@ void MigrationManager::finish_migration(Group& group, wire::MigrationStatus stat
   if (finished_ids_.size() >= kMaxFinishedMigrationCount) {
     erase_migration(*finished_ids_.begin());
   }
-<<<<<<< released
-  finished_ids_.insert(migration->id());
-  if (is_start_unanswered(*migration)) {
-    unanswered_ids_[migration->source_host()].insert(migration->id());
-  }
-  inventory_.save_record(*migration);
-||||||| 3101ec1
-  finished_ids_.insert(migration->id());
-  inventory_.save_record(*migration);
-=======
   finished_ids_.insert(MigrationId(migration->id()));
   {
     const auto record = inventory_.edit_record(*migration);
@@ -715,7 +615,9 @@ void MigrationManager::finish_migration(Group& group, wire::MigrationStatus stat
       record->set_epoch(group.record.epoch());
     }
   }
->>>>>>> f59c5a9
+  if (is_start_unanswered(*migration)) {
+    unanswered_ids_[migration->source_host()].emplace(migration->id());
+  }
   on_end_(*migration);
 }
 

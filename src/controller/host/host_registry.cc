@@ -40,7 +40,7 @@ bool is_only_owner(const stored::Group& record, const std::string& host_name) {
          (record.owner().host() == host_name && !record.has_unanswered_open());
 }
 
-// A rollback may have erased the newer membership from the replica for which the host would vouch.
+// A rollback may have erased the newer membership from the replica that the host would confirm.
 bool has_outdated_membership(const Inventory& inventory, const stored::Group& record,
                              const wire::GroupStatus& reported) {
   if (!reported.has_membership_number_sum()) {
@@ -64,7 +64,7 @@ bool is_cluster_id_stored(const Inventory& inventory) {
   });
 }
 
-void adopt_lost_cluster_id(Inventory& inventory, uint64_t host_cluster_id) {
+void adopt_lost_cluster_id(Inventory& inventory, ClusterId host_cluster_id) {
   if (inventory.cluster.cluster_id() != 0 || host_cluster_id == 0) {
     return;
   }
@@ -73,8 +73,7 @@ void adopt_lost_cluster_id(Inventory& inventory, uint64_t host_cluster_id) {
     return entry.second.state == v1::NODE_STATE_DOWN && !entry.second.is_lost;
   };
   if (inventory.get_lost_cluster_id() != 0 && std::ranges::none_of(inventory.servers, may_report_id)) {
-    inventory.cluster.set_cluster_id(host_cluster_id);
-    inventory.save_record(inventory.cluster);
+    inventory.edit_cluster()->set_cluster_id(host_cluster_id);
   }
 }
 
@@ -94,8 +93,9 @@ Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostSta
   CO_RETURN_IF_ERROR(validate_name("host", status.name()));
   CO_RETURN_IF_ERROR(check_message_size(make_host_record(status)));
   CO_RETURN_IF_ERROR(wire::check_cluster_id("the data directory of host " + status.name(),
-                                            status.cluster_id(), context_.inventory.cluster.cluster_id()));
-  adopt_lost_cluster_id(context_.inventory, status.cluster_id());
+                                            ClusterId(status.cluster_id()),
+                                            ClusterId(context_.inventory.cluster.cluster_id())));
+  adopt_lost_cluster_id(context_.inventory, ClusterId(status.cluster_id()));
   const Result<> first_probe = co_await probe_new_process(status);
   CO_RETURN_IF_ERROR(co_await check_name_is_free(status));
 
@@ -103,16 +103,10 @@ Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostSta
   ReportOrder& order = report_orders_[status.name()];
   if (!host) {
     host = std::make_shared<Host>();
-    host->record.set_name(status.name());
+    Inventory::edit_without_saving(*host).set_name(status.name());
     order = {};
     if (context_.inventory.deleted_host_names.erase(status.name()) == 1) {
       log_warning("a deleted host has rejoined, and is cordoned: host={}", status.name());
-<<<<<<< released
-||||||| 3101ec1
-      host->record.set_name(status.name());
-=======
-      context_.inventory.edit_without_saving(*host).set_name(status.name());
->>>>>>> f59c5a9
       add_cordon(context_.inventory, *host, kOperatorOwner);
     }
   }
@@ -136,17 +130,11 @@ Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostSta
   if (host->reports.record_report()) {
     takeover_gate_.notify_host_returned();
   }
-<<<<<<< released
   run_leases_.record_report(host->record, status);
-  update_host(*host, status, !order.last_sequence);
+  update_host(*host, status);
   // A host applies a lease only to the groups of its report.
   run_leases_.record_grant(status.name(),
                            status.groups().empty() ? context_.options.node_timeout : get_timeout(*host));
-||||||| 3101ec1
-  update_host(*host, status, !order.last_sequence);
-=======
-  update_host(*host, status);
->>>>>>> f59c5a9
   order.last_sequence = status.status_sequence();
   if (!status.is_restarting() || !is_same_incarnation) {
     order.restart_batch_count.reset();
@@ -188,16 +176,16 @@ wire::HostReportResponse HostRegistry::make_response(const Host& host, const wir
       continue;
     }
     const stored::Group& record = (*group)->record;
-    const bool has_rival = record.opening_host().empty() ? has_outstanding_open(record)
-                                                         : record.opening_host() != host.get_name();
-    if (record.epoch() > reported.epoch() || has_rival) {
+    const bool has_competing_open = record.opening_host().empty() ? has_outstanding_open(record)
+                                                                  : record.opening_host() != host.get_name();
+    if (record.epoch() > reported.epoch() || has_competing_open) {
       response.add_excluded_group_ids(reported.group_id());
     } else if (is_only_owner(record, host.get_name()) &&
                !has_outdated_membership(context_.inventory, record, reported)) {
       response.add_confirmed_group_ids(reported.group_id());
     }
     if (record.owner().host() == host.get_name() && record.has_unanswered_open() && !(*group)->is_busy()) {
-      reconciler_.request_reconciliation(reported.group_id());
+      reconciler_.request_reconciliation((*group)->get_id());
     }
   }
   for (const StorageServer* server : sample_servers(context_.inventory, host.get_name())) {
@@ -232,7 +220,6 @@ Task<Result<>> HostRegistry::check_name_is_free(const wire::HostStatus& status) 
   co_return {};
 }
 
-<<<<<<< released
 // Succeeds at once for the recorded process.
 Task<Result<>> HostRegistry::probe_new_process(const wire::HostStatus& status) {
   const auto host = context_.inventory.find_host(status.name());
@@ -251,12 +238,7 @@ Task<> HostRegistry::probe_address(std::shared_ptr<Host> host) {
   }
 }
 
-void HostRegistry::update_host(Host& host, const wire::HostStatus& status, bool is_first_report) {
-||||||| 3101ec1
-void HostRegistry::update_host(Host& host, const wire::HostStatus& status, bool is_first_report) {
-=======
 void HostRegistry::update_host(Host& host, const wire::HostStatus& status) {
->>>>>>> f59c5a9
   stored::Host record = make_host_record(status);
   record.set_is_cordoned(host.record.is_cordoned());
   *record.mutable_cordon_owners() = host.record.cordon_owners();
@@ -269,16 +251,10 @@ void HostRegistry::update_host(Host& host, const wire::HostStatus& status) {
   if (!google::protobuf::util::MessageDifferencer::Equals(record, host.record)) {
     *context_.inventory.edit_record(host) = std::move(record);
   }
-<<<<<<< released
   count_guest_faults(context_.inventory, host, status);
   host.platform = status.platform();
-||||||| 3101ec1
-  adopt_cordons(context_.inventory, host, status.cordons());
-=======
   base_read_bytes_ +=
       host.base_reads.record_value(status.cache().base_storage_read_bytes(), status.incarnation());
-  adopt_cordons(context_.inventory, host, status.cordons());
->>>>>>> f59c5a9
   host.certificate_expiry_time_ns = status.certificate_expiry_time_ns();
   host.cache = status.cache();
   context_.inventory.record_group_loads(status);
@@ -294,12 +270,11 @@ void HostRegistry::update_host(Host& host, const wire::HostStatus& status) {
 void HostRegistry::update_state(Host& host, const wire::HostStatus& status) {
   host.stall_reasons.clear();
   host.vm_conditions.clear();
-<<<<<<< released
   host.ended_guest_epochs.clear();
   host.released_group_ids.clear();
   host.running_group_ids.clear();
   const size_t unconfirmed_count = host.unconfirmed_group_ids.size();
-  std::erase_if(host.unconfirmed_group_ids, [&](uint64_t group_id) {
+  std::erase_if(host.unconfirmed_group_ids, [&](GroupId group_id) {
     const wire::GroupStatus* group = find_group_status(status, group_id);
     return !host.group_ids.contains(group_id) ||
            (group != nullptr && group->state() == wire::GROUP_STATE_OWNED);
@@ -307,20 +282,17 @@ void HostRegistry::update_state(Host& host, const wire::HostStatus& status) {
   if (host.unconfirmed_group_ids.size() != unconfirmed_count) {
     context_.inventory.notify_host_changed(host.get_name());
   }
-||||||| 3101ec1
-=======
   host.unmanaged_domains.assign(status.unmanaged_domains().begin(), status.unmanaged_domains().end());
->>>>>>> f59c5a9
   for (const wire::GroupStatus& group : status.groups()) {
     // A stopping daemon closes its groups, and leaves their guests running.
     if (!status.is_restarting() && (group.state() == wire::GROUP_STATE_CLOSING || has_guest_exited(group))) {
-      host.ended_guest_epochs[group.group_id()] = group.epoch();
+      host.ended_guest_epochs[GroupId(group.group_id())] = Epoch(group.epoch());
     }
     if (group.state() == wire::GROUP_STATE_SWITCHING && group.is_vm_running()) {
-      host.released_group_ids.insert(group.group_id());
+      host.released_group_ids.emplace(group.group_id());
     }
     if (group.state() == wire::GROUP_STATE_OWNED && group.is_vm_running()) {
-      host.running_group_ids.insert(group.group_id());
+      host.running_group_ids.emplace(group.group_id());
     }
     if (group.vm_condition() != wire::VM_CONDITION_NORMAL) {
       host.vm_conditions[GroupId(group.group_id())] = {group.vm_condition(),

@@ -99,38 +99,11 @@ Task<Result<>> Reconciler::reconcile_group(GroupId group_id) {
 }
 
 Task<Result<>> Reconciler::reconcile_vm(Group& group) {
-<<<<<<< released
-  stored::Group& record = group.record;
-||||||| 3101ec1
-  stored::Group& record = group.record;
-  const bool could_have_owner = is_attached(record) || record.is_abandoned() || record.has_unanswered_open();
-=======
   const stored::Group& record = group.record;
-  const bool could_have_owner = is_attached(record) || record.is_abandoned() || record.has_unanswered_open();
->>>>>>> f59c5a9
   const std::optional<wire::GroupStatus> owner_status = co_await groups_.refresh_group(group);
-<<<<<<< released
-||||||| 3101ec1
-  if (owner_status && !could_have_owner) {
-    // No command in the record explains the owner: the VM was started after an etcd backup was made.
-    record.set_should_run(true);
-    inventory_.save_record(record);
-  }
-=======
-  if (owner_status && !could_have_owner) {
-    // No command in the record explains the owner: the VM was started after an etcd backup was made.
-    inventory_.edit_record(group)->set_should_run(true);
-  }
->>>>>>> f59c5a9
   if (owner_status && has_guest_exited(*owner_status)) {
     if (owner_status->is_vm_powered_off()) {
-<<<<<<< released
-      record.set_should_run(false);
-||||||| 3101ec1
-      record_stop(record);
-=======
-      record_stop(inventory_.edit_without_saving(group));
->>>>>>> f59c5a9
+      inventory_.edit_without_saving(group).set_should_run(false);
     }
     // needs_restart is already set if the detachment is being repeated.
     if (record.should_run() && !record.needs_restart()) {
@@ -138,17 +111,7 @@ Task<Result<>> Reconciler::reconcile_vm(Group& group) {
                    sanitize_reason("the guest's process ended: " + owner_status->vm_reason()));
       count_vm_crash(inventory_, group);
     }
-<<<<<<< released
-    record.set_needs_restart(record.should_run());
-    inventory_.save_record(record);
     const std::string reason = group.reason =
-||||||| 3101ec1
-    record.set_needs_restart(record.should_run());
-    inventory_.save_record(record);
-    group.reason =
-=======
-    group.reason =
->>>>>>> f59c5a9
         owner_status->is_vm_powered_off() ? "the guest powered itself off" : describe_crashes(group);
     inventory_.edit_record(group)->set_needs_restart(record.should_run());
     CO_RETURN_IF_ERROR(co_await groups_.detach_group(group));
@@ -170,21 +133,11 @@ Task<Result<>> Reconciler::reconcile_vm(Group& group) {
       inventory_.edit_record(group)->clear_needs_restart();
     }
     group.reason.clear();
-    if (owner_status && record.vm().qemu().has_domain()) {
-      co_return co_await adopter_.adopt_plugged_disks(group);
-    }
     co_return {};
   }
-<<<<<<< released
   if (record.has_owner() || record.is_abandoned()) {
-    record.set_needs_restart(true);
+    inventory_.edit_without_saving(group).set_needs_restart(true);
   }
-||||||| 3101ec1
-  record.set_needs_restart(record.needs_restart() || record.has_owner() || record.is_abandoned());
-=======
-  inventory_.edit_without_saving(group).set_needs_restart(record.needs_restart() || record.has_owner() ||
-                                                          record.is_abandoned());
->>>>>>> f59c5a9
   if (get_time() < group.restart_time) {
     co_return make_error(ErrorCode::kUnavailable, "the restart waits in a backoff: the VM {}",
                          describe_crashes(group));

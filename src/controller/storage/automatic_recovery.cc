@@ -10,7 +10,7 @@ namespace {
 
 constexpr size_t kMaxConcurrentRecoveryCount = 64;
 constexpr Duration kMaxProbeInterval = 3s;
-// By then a running owner has vouched for a rebooted member, and the hosts' witnesses have reached it.
+// By then a running owner has confirmed a rebooted member, and the hosts' witnesses have reached it.
 constexpr Duration kEvidenceDelay = wire::kWitnessSaveInterval + 2 * wire::kReportInterval;
 constexpr Duration kRecoveryWarningDuration = 1h;
 
@@ -24,34 +24,31 @@ AutomaticRecovery::AutomaticRecovery(const TermContext& context, LogManager& log
       repair_(repair),
       images_(images),
       queue_("automatic recovery", kMaxConcurrentRecoveryCount, kMaxProbeInterval,
-             std::bind_front(&AutomaticRecovery::end_wait, this)) {
-  repair_.set_wait_check([this](uint64_t log_id) -> Task<bool> {
-    const bool is_waiting = co_await update_wait(log_id);
-    if (is_waiting && !queue_.contains(log_id)) {
-      queue_.enqueue(log_id);
-    }
-    co_return is_waiting;
-  });
+             std::bind_front(&AutomaticRecovery::end_wait, this)) {}
+
+Task<bool> AutomaticRecovery::check_wait(LogId log_id) {
+  const bool is_waiting = co_await update_wait(log_id);
+  if (is_waiting && !queue_.contains(log_id)) {
+    queue_.enqueue(log_id);
+  }
+  co_return is_waiting;
 }
 
 // The server's own declaration ends when it reports no offline shard, which its reset causes at once.
 bool AutomaticRecovery::declare_replicas_lost(const StorageServer& server) {
   bool has_declared = false;
-  for (const uint64_t log_id : server.log_ids) {
+  for (const LogId log_id : server.log_ids) {
     const auto wait = waits_.find(log_id);
     if (server.state != v1::NODE_STATE_DOWN &&
         (!is_shard_online(server, log_id) ||
          (wait != waits_.end() && wait->second.absent_server_id == server.get_id()))) {
-      stored::Log& record = inventory_.logs.at(log_id).record;
-      record.set_lost_member_id(server.get_id());
-      inventory_.save_record(record);
+      inventory_.edit_record(inventory_.logs.at(log_id))->set_lost_member_id(server.get_id());
       has_declared = true;
     }
   }
   for (auto& [server_id, other] : inventory_.servers) {
     if (other.get_name() == server.get_name() && other.record.is_superseded() && !other.log_ids.empty()) {
-      other.record.set_is_declared_lost(true);
-      inventory_.save_record(other.record);
+      inventory_.edit_record(other)->set_is_declared_lost(true);
       has_declared = true;
     }
   }
@@ -60,7 +57,7 @@ bool AutomaticRecovery::declare_replicas_lost(const StorageServer& server) {
 }
 
 std::vector<std::string> AutomaticRecovery::list_warnings() const {
-  std::map<uint64_t, uint64_t> counts_by_server_id;
+  std::map<ServerId, uint64_t> counts_by_server_id;
   uint64_t blocked_count = 0;
   std::string_view first_obstacle;
   for (const auto& [log_id, wait] : waits_) {
@@ -96,7 +93,7 @@ std::vector<std::string> AutomaticRecovery::list_warnings() const {
   return warnings;
 }
 
-Task<bool> AutomaticRecovery::update_wait(uint64_t log_id) {
+Task<bool> AutomaticRecovery::update_wait(LogId log_id) {
   // The catalog has its own recovery.
   if (const auto log = logs_.find_live_log(log_id); !log || (*log)->record.is_catalog()) {
     waits_.erase(log_id);
@@ -112,10 +109,10 @@ Task<bool> AutomaticRecovery::update_wait(uint64_t log_id) {
   bool has_unconfirmed_vote = false;
   for (const repair::ReplicaReply& reply : survey.value_or(repair::Survey()).replies) {
     if (reply.is_ok()) {
-      wait.start_ids.push_back(reply.response->stamp().start_id());
+      wait.start_ids.emplace_back(reply.response->stamp().start_id());
       has_unconfirmed_vote |= reply.get_contribution() < wire::Contribution::kVirtualVote;
     } else {
-      wait.absent_server_id = reply.server.server_id();
+      wait.absent_server_id = ServerId(reply.server.server_id());
     }
   }
   bool is_waiting = survey && survey->has_quorum(layout.membership()) &&
@@ -140,7 +137,7 @@ Task<bool> AutomaticRecovery::update_wait(uint64_t log_id) {
   co_return true;
 }
 
-Task<Result<>> AutomaticRecovery::end_wait(uint64_t log_id) {
+Task<Result<>> AutomaticRecovery::end_wait(LogId log_id) {
   if (!co_await update_wait(log_id)) {
     co_return {};
   }

@@ -59,7 +59,7 @@ Task<Result<>> CatalogCreator::request_creation() {
                          "a new cluster needs {} storage servers that are up: registered_server_count={}",
                          kReplicaCount, inventory_.servers.size());
   }
-  const uint64_t log_id = wire::get_catalog_log_id(inventory_.cluster.cluster_id());
+  const LogId log_id = wire::get_catalog_log_id(inventory_.cluster.cluster_id());
   // An earlier leader has begun the creation if the log has a record.
   if (!inventory_.logs.contains(log_id)) {
     Search search = co_await search_servers(log_id);
@@ -87,7 +87,7 @@ Task<Result<>> CatalogCreator::request_creation() {
     if (membership.number() == 0) {
       CO_ASSIGN_OR_RETURN(const auto server_ids, select_replica_set(inventory_, context_.runtime));
       membership.set_number(refusal_ ? 1 : wire::kMinEpochStride);
-      for (const uint64_t server_id : server_ids) {
+      for (const ServerId server_id : server_ids) {
         *membership.add_members() = inventory_.servers.at(server_id).get_descriptor();
       }
     }
@@ -133,7 +133,7 @@ Task<bool> CatalogCreator::find_unannounced_catalog() {
   co_return false;
 }
 
-Task<CatalogCreator::Search> CatalogCreator::search_servers(uint64_t log_id) const {
+Task<CatalogCreator::Search> CatalogCreator::search_servers(LogId log_id) const {
   Search search;
   search.layout.set_log_id(log_id);
   const auto record_absence = [&](const std::string& name) {
@@ -198,7 +198,7 @@ Task<Result<>> CatalogCreator::check_logs_are_recorded(UnrecordedLogs logs) cons
   co_return {};
 }
 
-void add_catalog_log(Inventory& inventory, uint64_t log_id, const wire::Membership& membership) {
+void add_catalog_log(Inventory& inventory, LogId log_id, const wire::Membership& membership) {
   inventory.add_absent_servers(membership);
   Log& log = inventory.logs[log_id];
   log.record.set_id(log_id);

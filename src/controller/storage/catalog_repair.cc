@@ -11,22 +11,23 @@ constexpr Duration kCheckInterval = 1s;
 
 }  // namespace
 
-CatalogRepair::CatalogRepair(const TermContext& context, StorageRepair& repair, StorageRegistry& registry)
-    : context_(context), catalog_(context.catalog), repair_(repair), registry_(registry) {
+CatalogRepair::CatalogRepair(const TermContext& context, LogManager& logs, StorageRepair& repair,
+                             StorageRegistry& registry)
+    : context_(context), catalog_(context.catalog), logs_(logs), repair_(repair), registry_(registry) {
   tasks_.spawn(check_periodically());
 }
 
 void CatalogRepair::update_inventory() {
   Inventory& inventory = context_.inventory;
   const wire::LogLayout& layout = catalog_.get_witness().layout();
-  if (const auto log = inventory.logs.find(layout.log_id()); log == inventory.logs.end()) {
+  if (const auto log = inventory.logs.find(LogId(layout.log_id())); log == inventory.logs.end()) {
     if (catalog_.is_known_to_exist()) {
-      add_catalog_log(inventory, layout.log_id(), layout.membership());
+      add_catalog_log(inventory, LogId(layout.log_id()), layout.membership());
     }
   } else if (log->second.record.membership_number() < layout.membership().number()) {
-    repair_.adopt_membership(log->second, layout.membership());
+    logs_.adopt_membership(log->second, layout.membership());
   }
-  std::erase_if(catalog_.get_declared_server_ids(), [&](uint64_t server_id) {
+  std::erase_if(catalog_.get_declared_server_ids(), [&](ServerId server_id) {
     const auto entry = inventory.servers.find(server_id);
     if (entry == inventory.servers.end()) {
       return catalog_.is_verified();
@@ -34,8 +35,8 @@ void CatalogRepair::update_inventory() {
     StorageServer& server = entry->second;
     const bool has_returned = server.is_up() && server.record.status().offline_shards().empty();
     if (!has_returned && !server.record.is_declared_lost()) {
-      server.record.set_is_declared_lost(true);
-      registry_.save_server(server);
+      inventory.edit_record(server)->set_is_declared_lost(true);
+      registry_.update_state(server);
     }
     return has_returned || inventory.check_writable().has_value();
   });
@@ -46,7 +47,7 @@ Task<> CatalogRepair::check_periodically() {
   co_await sleep_for(ReportHistory::kMaxReportGap);
   for (bool was_writable = true;; co_await sleep_for(kCheckInterval)) {
     update_inventory();
-    const uint64_t log_id = catalog_.get_witness().layout().log_id();
+    const LogId log_id{catalog_.get_witness().layout().log_id()};
     const bool is_writable = context_.inventory.check_writable().has_value();
     if (is_writable) {
       request_replacement(log_id);
@@ -60,7 +61,7 @@ Task<> CatalogRepair::check_periodically() {
   }
 }
 
-void CatalogRepair::request_replacement(uint64_t log_id) {
+void CatalogRepair::request_replacement(LogId log_id) {
   const auto log = context_.inventory.logs.find(log_id);
   if (log != context_.inventory.logs.end() && find_absent_catalog_member(context_, log->second) != nullptr) {
     repair_.request_repair(log_id);
@@ -92,12 +93,12 @@ const StorageServer* find_absent_catalog_member(const TermContext& context, cons
   if (!log.record.is_catalog()) {
     return nullptr;
   }
-  for (const uint64_t server_id : log.record.member_ids()) {
+  for (const ServerId server_id : decode_ids<ServerId>(log.record.member_ids())) {
     const StorageServer& server = context.inventory.servers.at(server_id);
     const bool may_report_soon =
         server.state == v1::NODE_STATE_DOWN &&
         get_time() <= server.reports.get_last_report_time() + context.options.node_timeout;
-    if (!is_shard_online(server, log.record.id()) && !may_report_soon &&
+    if (!is_shard_online(server, log.get_id()) && !may_report_soon &&
         select_replacement(context.inventory, context.runtime, log, server_id)) {
       return &server;
     }

@@ -9,7 +9,8 @@ namespace handoff::controller {
 // repairs here need no record, and so also run while it is not.
 class CatalogRepair {
  public:
-  CatalogRepair(const TermContext& context, StorageRepair& repair, StorageRegistry& registry);
+  CatalogRepair(const TermContext& context, LogManager& logs, StorageRepair& repair,
+                StorageRegistry& registry);
 
   // Makes the inventory show the log as the nodes know it, and the losses that an operator has declared.
   // etcd may lack both, and a later term then adds them again.
@@ -22,6 +23,7 @@ class CatalogRepair {
 
   const TermContext& context_;
   Catalog& catalog_;
+  LogManager& logs_;
   StorageRepair& repair_;
   StorageRegistry& registry_;
   TaskScope tasks_;

@@ -72,14 +72,14 @@ class ChunkWriter {
 wire::GroupLayout build_import_layout(const Inventory& inventory, const stored::Image& image) {
   wire::GroupLayout layout;
   layout.set_group_id(image.volume().id());
-  *layout.mutable_ownership_log() = build_log_layout(inventory, image.import_log_id());
+  *layout.mutable_ownership_log() = build_log_layout(inventory, LogId(image.import_log_id()));
   *layout.add_disks()->mutable_overlay() = build_volume_layout(inventory, image.volume());
   return layout;
 }
 
 // All replicas of a log can move, or change their addresses, between two writes.
 Task<> update_import_layout(Inventory& inventory, const stored::Image& image,
-                            replication::OwnershipGroup& ownership) {
+                            ownership::OwnershipGroup& ownership) {
   while (true) {
     co_await sleep_for(kLayoutUpdateInterval);
     const wire::GroupLayout layout = build_import_layout(inventory, image);
@@ -94,13 +94,7 @@ ImageManager::ImageManager(const TermContext& context, LogManager& logs)
     : context_(context), inventory_(context.inventory), logs_(logs) {
   for (auto& [name, image] : inventory_.images) {
     if (!image.is_complete()) {
-<<<<<<< released
-      resolutions_[image.record.volume().id()].spawn(resolve_interrupted_import(image.record));
-||||||| 3101ec1
-      tasks_.spawn(resolve_interrupted_import(image.record));
-=======
-      tasks_.spawn(resolve_interrupted_import(image));
->>>>>>> f59c5a9
+      resolutions_[VolumeId(image.record.volume().id())].spawn(resolve_interrupted_import(image));
     }
   }
 }
@@ -148,34 +142,16 @@ Task<Result<>> ImageManager::write_image(Image& image, ChunkSource read_chunk) {
   std::vector<LogId> log_ids(image.record.volume().log_ids().begin(), image.record.volume().log_ids().end());
   log_ids.push_back(LogId(image.record.import_log_id()));
   CO_RETURN_IF_ERROR(co_await logs_.create_logs(std::move(log_ids)));
-<<<<<<< released
-  wire::GroupLayout layout = build_import_layout(inventory_, image);
+  wire::GroupLayout layout = build_import_layout(inventory_, image.record);
   // This is the only acquisition of these logs, so they are empty.
   *layout.mutable_ownership_log()->mutable_known_end() = wire::encode_position({});
   for (wire::LogLayout& log : *layout.mutable_disks(0)->mutable_overlay()->mutable_logs()) {
     *log.mutable_known_end() = wire::encode_position({});
   }
-||||||| 3101ec1
-  wire::GroupLayout layout;
-  layout.set_group_id(image.volume().id());
-  *layout.mutable_ownership_log() = build_log_layout(inventory_, image.import_log_id());
-  *layout.add_disks()->mutable_overlay() = build_volume_layout(inventory_, image.volume());
-=======
-  wire::GroupLayout layout;
-  layout.set_group_id(image.record.volume().id());
-  *layout.mutable_ownership_log() = build_log_layout(inventory_, LogId(image.record.import_log_id()));
-  *layout.add_disks()->mutable_overlay() = build_volume_layout(inventory_, image.record.volume());
->>>>>>> f59c5a9
   co_await inventory_.sync();
-<<<<<<< released
-  replication::OwnershipGroup ownership(context_.storage_pool, std::move(layout));
-  TaskScope layout_updates;
-  layout_updates.spawn(update_import_layout(inventory_, image, ownership));
-||||||| 3101ec1
-  replication::OwnershipGroup ownership(context_.storage_pool, std::move(layout));
-=======
   ownership::OwnershipGroup ownership(context_.storage_pool, std::move(layout));
->>>>>>> f59c5a9
+  TaskScope layout_updates;
+  layout_updates.spawn(update_import_layout(inventory_, image.record, ownership));
   const auto run_step = [](Task<Result<>> step) {
     return run_with_timeout(std::move(step), kStorageTimeout, "a write of the image to storage");
   };
@@ -186,6 +162,9 @@ Task<Result<>> ImageManager::write_image(Image& image, ChunkSource read_chunk) {
     CO_ASSIGN_OR_RETURN(std::optional<v1::DataChunk> chunk, co_await read_chunk());
     if (!chunk) {
       break;
+    }
+    if (chunk->data().empty()) {
+      continue;
     }
     inventory_.edit_without_saving(image).set_data_bytes(image.record.data_bytes() + chunk->data().size());
     CO_RETURN_IF_ERROR(co_await run_step(writer.write_chunk(std::move(*chunk))));
@@ -199,13 +178,10 @@ Task<Result<>> ImageManager::write_image(Image& image, ChunkSource read_chunk) {
 
 void ImageManager::seal_image(Image& image, const std::vector<wire::Position>& positions) {
   const auto batch = inventory_.begin_batch();
-<<<<<<< released
-  for (const wire::Position position : positions) {
-    *image.mutable_volume()->add_sealed_positions() = wire::encode_position(position);
-  }
-  inventory_.save_record(image);
-  logs_.delete_log(image.import_log_id());
-  if (const uint64_t log_id = image.volume().log_ids(0); logs_.find_live_log(log_id)) {
+  *inventory_.edit_record(image)->mutable_volume()->mutable_sealed_positions() =
+      wire::encode_positions(positions);
+  logs_.delete_log(LogId(image.record.import_log_id()));
+  if (const LogId log_id{image.record.volume().log_ids(0)}; logs_.find_live_log(log_id)) {
     tasks_.spawn(store_label(build_labeled_log_layout(inventory_, log_id)));
   }
 }
@@ -223,29 +199,18 @@ Task<> ImageManager::store_label(wire::LogLayout layout) {
 bool ImageManager::is_import_interrupted(const std::string& name) const {
   const auto entry = inventory_.images.find(name);
   return entry != inventory_.images.end() && !entry->second.is_complete() &&
-         resolutions_.contains(entry->second.record.volume().id());
+         resolutions_.contains(VolumeId(entry->second.record.volume().id()));
 }
 
 Result<> ImageManager::abandon_import(const std::string& name) {
   if (is_import_interrupted(name)) {
-    resolutions_.erase(inventory_.images.at(name).record.volume().id());
+    resolutions_.erase(VolumeId(inventory_.images.at(name).record.volume().id()));
     delete_image(name);
   } else if (inventory_.find_image(name)) {
     return make_error(ErrorCode::kUnavailable,
                       "the import of image {} had finished; repeat the command to recover it", name);
   }
   return {};
-||||||| 3101ec1
-  for (const wire::Position position : positions) {
-    *image.mutable_volume()->add_sealed_positions() = wire::encode_position(position);
-  }
-  inventory_.save_record(image);
-  logs_.delete_log(image.import_log_id());
-=======
-  *inventory_.edit_record(image)->mutable_volume()->mutable_sealed_positions() =
-      wire::encode_positions(positions);
-  logs_.delete_log(LogId(image.record.import_log_id()));
->>>>>>> f59c5a9
 }
 
 void ImageManager::delete_image(const std::string& name) {
@@ -256,38 +221,14 @@ void ImageManager::delete_image(const std::string& name) {
   inventory_.erase_image(name);
 }
 
-<<<<<<< released
 // If the import's ownership log is detached or deleted, all data was written, so the image is sealed unless
 // that data is deleted.
-Task<> ImageManager::resolve_interrupted_import(stored::Image& image) {
-||||||| 3101ec1
-// If storage has deleted the import's ownership log, the import ended after an etcd backup was made. The
-// image may then have clones, so it is deleted only if its data is.
-Task<> ImageManager::resolve_interrupted_import(stored::Image& image) {
-=======
-// If storage has deleted the import's ownership log, the import ended after an etcd backup was made. The
-// image may then have clones, so it is deleted only if its data is.
 Task<> ImageManager::resolve_interrupted_import(Image& image) {
->>>>>>> f59c5a9
   while (true) {
-<<<<<<< released
     // The probe of a log that is not created would be inconclusive.
-    std::ignore = co_await logs_.create_logs({image.import_log_id()});
-    const auto replies = co_await logs_.probe_log(image.import_log_id());
-    if (replies && !repair::ends_with_detachment(*replies)) {
-||||||| 3101ec1
-    const wire::LogLayout import_log = build_log_layout(inventory_, image.import_log_id());
-    // A creation has no effect on an existing or deleted log, and makes the probe conclusive.
-    std::ignore = co_await repair::create_log(context_.clients, import_log);
-    const auto replies = co_await logs_.probe_log(image.import_log_id());
-    if (replies) {
-=======
-    const wire::LogLayout import_log = build_log_layout(inventory_, LogId(image.record.import_log_id()));
-    // A creation has no effect on an existing or deleted log, and makes the probe conclusive.
-    std::ignore = co_await repair::create_log(context_.clients, import_log);
+    std::ignore = co_await logs_.create_logs({LogId(image.record.import_log_id())});
     const auto replies = co_await logs_.probe_log(LogId(image.record.import_log_id()));
-    if (replies) {
->>>>>>> f59c5a9
+    if (replies && !repair::ends_with_detachment(*replies)) {
       break;
     }
     if (replies || replies.error().code == ErrorCode::kNotFound) {

@@ -23,7 +23,7 @@ std::optional<wire::OwnershipRecord> find_detachment(const repair::ReplicaReplie
 // acquired again only by an open, which first raises max_open_epoch, so no revert hides a later guest.
 std::optional<wire::OwnershipRecord> find_final_detachment(const Inventory& inventory, const stored::Log& log,
                                                            const repair::ReplicaReplies& replies) {
-  const std::shared_ptr<Group> group = inventory.find_group(log.group_id()).value_or(nullptr);
+  const std::shared_ptr<Group> group = inventory.find_group(GroupId(log.group_id())).value_or(nullptr);
   if (!group || !group->record.has_vm() || group->record.needs_confirmation() ||
       !group->record.has_max_open_epoch() ||
       repair::get_most_advanced_position(replies) < wire::decode_position(log.final_position())) {
@@ -36,32 +36,32 @@ std::optional<wire::OwnershipRecord> find_final_detachment(const Inventory& inve
 }
 
 // Returns the ends that a VM's final detachment shows, if an election on virtual servers may need them.
-Task<replication::FinalPositions> read_detachment_ends(const Inventory& inventory, LogManager& logs,
-                                                       const stored::Group& group) {
-  const uint64_t log_id = group.ownership_log_id();
-  const auto is_physical = [&](uint64_t server_id) {
+Task<ownership::FinalPositions> read_detachment_ends(const Inventory& inventory, LogManager& logs,
+                                                     const stored::Group& group) {
+  const LogId log_id{group.ownership_log_id()};
+  const auto is_physical = [&](ServerId server_id) {
     return inventory.servers.at(server_id).record.status().platform() == wire::PLATFORM_PHYSICAL;
   };
   auto log = logs.find_live_log(log_id);
   if (!group.has_vm() || !log || (*log)->record.has_known_end() ||
-      std::ranges::all_of((*log)->record.member_ids(), is_physical)) {
-    co_return replication::FinalPositions();
+      std::ranges::all_of(decode_ids<ServerId>((*log)->record.member_ids()), is_physical)) {
+    co_return ownership::FinalPositions();
   }
   const auto replies = co_await logs.probe_log(log_id);
   log = logs.find_live_log(log_id);
   const auto detachment =
       replies && log ? find_final_detachment(inventory, (*log)->record, *replies) : std::nullopt;
   if (!detachment) {
-    co_return replication::FinalPositions();
+    co_return ownership::FinalPositions();
   }
-  replication::FinalPositions ends = detachment->final_positions();
+  ownership::FinalPositions ends = detachment->final_positions();
   wire::FinalPosition& ownership_end = *ends.Add();
   ownership_end.set_log_id(log_id);
   *ownership_end.mutable_position() = wire::encode_position(repair::get_most_advanced_position(*replies));
   co_return std::move(ends);
 }
 
-void add_known_end(wire::LogLayout& log, const replication::FinalPositions& ends) {
+void add_known_end(wire::LogLayout& log, const ownership::FinalPositions& ends) {
   const auto end = std::ranges::find(ends, log.log_id(), &wire::FinalPosition::log_id);
   if (end != ends.end() && !log.has_known_end()) {
     *log.mutable_known_end() = end->position();
@@ -70,9 +70,10 @@ void add_known_end(wire::LogLayout& log, const replication::FinalPositions& ends
 
 }  // namespace
 
-KnownEnds::KnownEnds(const TermContext& context, LogManager& logs)
+KnownEnds::KnownEnds(const TermContext& context, LogManager& logs, std::function<void(LogId)> request_repair)
     : inventory_(context.inventory),
       logs_(logs),
+      request_repair_(std::move(request_repair)),
       probes_("probe of log ends", kMaxConcurrentProbeCount, 10s,
               std::bind_front(&KnownEnds::probe_ends, this)) {
   for (const auto& [group_id, group] : inventory_.groups) {
@@ -81,14 +82,14 @@ KnownEnds::KnownEnds(const TermContext& context, LogManager& logs)
 }
 
 Task<Result<wire::GroupLayout>> KnownEnds::begin_ownership(const Group& group) {
-  const auto check_quorum = [this](uint64_t log_id) -> Task<Result<>> {
+  const auto check_quorum = [this](LogId log_id) -> Task<Result<>> {
     CO_RETURN_IF_ERROR(co_await logs_.probe_log(log_id));
     co_return {};
   };
   // The catalog lacks these while it names an owner, and the background probe waits for the group's lock.
   const auto detachment_ends = co_await read_detachment_ends(inventory_, logs_, group.record);
   std::vector<Task<Result<>>> checks;
-  for (const uint64_t log_id : list_log_ids(group, /*has_known_end=*/true)) {
+  for (const LogId log_id : list_log_ids(group, /*has_known_end=*/true)) {
     checks.push_back(check_quorum(log_id));
   }
   CO_RETURN_IF_ERROR(co_await run_all(std::move(checks)));
@@ -100,22 +101,20 @@ Task<Result<wire::GroupLayout>> KnownEnds::begin_ownership(const Group& group) {
     }
   }
   probed_group_ids_.erase(group.get_id());
-  for (const uint64_t log_id : list_log_ids(group, /*has_known_end=*/true)) {
-    stored::Log& record = inventory_.logs.at(log_id).record;
-    forget_known_end(record);
-    inventory_.save_record(record);
+  for (const LogId log_id : list_log_ids(group, /*has_known_end=*/true)) {
+    forget_known_end(*inventory_.edit_record(inventory_.logs.at(log_id)));
   }
   co_return std::move(layout);
 }
 
-void KnownEnds::end_ownership(const Group& group, const replication::FinalPositions& positions) {
+void KnownEnds::end_ownership(const Group& group, const ownership::FinalPositions& positions) {
   if (may_have_owner(group.record) && has_ownership_log(inventory_, group.record)) {
     return;
   }
-  const std::vector<uint64_t> log_ids = list_log_ids(group, /*has_known_end=*/false);
+  const std::vector<LogId> log_ids = list_log_ids(group, /*has_known_end=*/false);
   for (const wire::FinalPosition& entry : positions) {
     if (contains_value(log_ids, entry.log_id())) {
-      record_end(entry.log_id(), entry.position());
+      record_end(LogId(entry.log_id()), entry.position());
     }
   }
 }
@@ -126,10 +125,10 @@ void KnownEnds::request_probe(const Group& group) {
   }
 }
 
-std::vector<uint64_t> KnownEnds::list_log_ids(const Group& group, bool has_known_end) const {
-  std::vector<uint64_t> log_ids = list_data_log_ids(inventory_, group.record);
-  log_ids.push_back(group.record.ownership_log_id());
-  std::erase_if(log_ids, [&](uint64_t log_id) {
+std::vector<LogId> KnownEnds::list_log_ids(const Group& group, bool has_known_end) const {
+  std::vector<LogId> log_ids = list_data_log_ids(inventory_, group.record);
+  log_ids.emplace_back(group.record.ownership_log_id());
+  std::erase_if(log_ids, [&](LogId log_id) {
     const auto log = logs_.find_live_log(log_id);
     return !log || (*log)->record.has_known_end() != has_known_end;
   });
@@ -149,15 +148,16 @@ bool KnownEnds::needs_probe(const Group& group) const {
          !list_log_ids(group, /*has_known_end=*/false).empty();
 }
 
-void KnownEnds::record_end(uint64_t log_id, const wire::LogPosition& position) {
+void KnownEnds::record_end(LogId log_id, const wire::LogPosition& position) {
   if (const auto log = logs_.find_live_log(log_id); log && !(*log)->record.has_known_end()) {
-    *(*log)->record.mutable_known_end() = position;
-    inventory_.save_record((*log)->record);
-    observer_(**log);
+    *inventory_.edit_record(**log)->mutable_known_end() = position;
+    if (!(*log)->lagging_server_ids.empty()) {
+      request_repair_(log_id);
+    }
   }
 }
 
-Task<Result<repair::ReplicaReplies>> KnownEnds::probe_trusted_quorum(uint64_t log_id, uint64_t owner_epoch) {
+Task<Result<repair::ReplicaReplies>> KnownEnds::probe_trusted_quorum(LogId log_id, Epoch owner_epoch) {
   CO_ASSIGN_OR_RETURN(repair::ReplicaReplies replies, co_await logs_.probe_log(log_id));
   CO_ASSIGN_OR_RETURN(const Log* const log, logs_.find_live_log(log_id));
   const wire::LogLayout layout = build_log_layout(inventory_, log_id);
@@ -173,7 +173,7 @@ Task<Result<repair::ReplicaReplies>> KnownEnds::probe_trusted_quorum(uint64_t lo
 }
 
 // It takes no lock, so that it delays no command.
-Task<Result<>> KnownEnds::probe_ends(uint64_t group_id) {
+Task<Result<>> KnownEnds::probe_ends(GroupId group_id) {
   const std::shared_ptr<Group> group = inventory_.find_group(group_id).value_or(nullptr);
   // The holder of the lock may be acquiring the group, and requests another probe when it has finished.
   if (!group || group->is_locked() || !needs_probe(*group)) {
@@ -185,30 +185,30 @@ Task<Result<>> KnownEnds::probe_ends(uint64_t group_id) {
     return probed_group_ids_.contains(group_id) && !group->is_erased && !group->record.has_owner();
   };
   // A record of a higher epoch is from an owner that may not have ended.
-  uint64_t final_epoch = group->record.epoch();
+  Epoch final_epoch{group->record.epoch()};
   for (const std::string& disk_name : group->record.disks()) {
-    final_epoch = std::max(final_epoch, inventory_.disks.at(disk_name).record.released_epoch());
+    final_epoch = std::max(final_epoch, Epoch(inventory_.disks.at(disk_name).record.released_epoch()));
   }
-  if (const auto log = logs_.find_live_log(group->record.ownership_log_id());
+  if (const auto log = logs_.find_live_log(LogId(group->record.ownership_log_id()));
       log && (*log)->record.is_created()) {
     CO_ASSIGN_OR_RETURN(const auto replies,
-                        co_await probe_trusted_quorum(group->record.ownership_log_id(), final_epoch));
+                        co_await probe_trusted_quorum(LogId(group->record.ownership_log_id()), final_epoch));
     const std::optional<wire::OwnershipRecord> detachment = find_detachment(replies);
     const bool has_detached = detachment && detachment->epoch() >= group->record.epoch();
     if (!is_current() || (group->record.is_abandoned() && !has_detached)) {
       co_return {};
     }
     if (has_detached) {
-      final_epoch = std::max(final_epoch, detachment->epoch());
-      const std::vector<uint64_t> data_log_ids = list_data_log_ids(inventory_, group->record);
+      final_epoch = std::max(final_epoch, Epoch(detachment->epoch()));
+      const std::vector<LogId> data_log_ids = list_data_log_ids(inventory_, group->record);
       for (const wire::FinalPosition& entry : detachment->final_positions()) {
         if (contains_value(data_log_ids, entry.log_id())) {
-          record_end(entry.log_id(), entry.position());
+          record_end(LogId(entry.log_id()), entry.position());
         }
       }
     }
   }
-  const auto probe_end = [&](uint64_t log_id) -> Task<Result<>> {
+  const auto probe_end = [&](LogId log_id) -> Task<Result<>> {
     CO_ASSIGN_OR_RETURN(const auto replies, co_await probe_trusted_quorum(log_id, final_epoch));
     if (const wire::Position end = repair::get_most_advanced_position(replies);
         is_current() && end.epoch <= final_epoch) {
@@ -217,7 +217,7 @@ Task<Result<>> KnownEnds::probe_ends(uint64_t group_id) {
     co_return {};
   };
   std::vector<Task<Result<>>> probes;
-  for (const uint64_t log_id : list_log_ids(*group, /*has_known_end=*/false)) {
+  for (const LogId log_id : list_log_ids(*group, /*has_known_end=*/false)) {
     probes.push_back(probe_end(log_id));
   }
   for (Result<>& result : co_await collect_results(std::move(probes))) {

@@ -22,7 +22,7 @@ class KnownEnds {
   // the next method: the caller holds the group's lock.
   Task<Result<wire::GroupLayout>> begin_ownership(const Group& group);
   // Records the positions of an owner that has detached, unless the group may have another owner.
-  void end_ownership(const Group& group, const replication::FinalPositions& positions);
+  void end_ownership(const Group& group, const ownership::FinalPositions& positions);
   // If the group has no owner, reads the ends that it lacks from storage, in the background.
   void request_probe(const Group& group);
 

@@ -46,10 +46,11 @@ void LayoutPublisher::handle_report(const wire::HostStatus& status) {
     if (reported.state() == wire::GROUP_STATE_OWNED) {
       continue;
     }
-    if (const auto group = inventory_.find_group(reported.group_id());
+    const GroupId group_id{reported.group_id()};
+    if (const auto group = inventory_.find_group(group_id);
         group && !(*group)->hosts.contains(status.name())) {
-      unrecorded_hosts_[reported.group_id()].insert(status.name());
-      updates_.enqueue(reported.group_id());
+      unrecorded_hosts_[group_id].insert(status.name());
+      updates_.enqueue(group_id);
     }
   }
 }

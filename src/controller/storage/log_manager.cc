@@ -1,5 +1,6 @@
 #include "controller/storage/log_manager.h"
 
+#include "base/common/log.h"
 #include "base/io/combinators.h"
 #include "controller/placement/replica_placement.h"
 #include "controller/state/layouts.h"
@@ -20,23 +21,25 @@ LogId move_id_to_same_shard(uint64_t random_id, LogId other_log_id) {
   return LogId(random_id - random_id % kCommonShardCountMultiple + other_log_id % kCommonShardCountMultiple);
 }
 
-uint64_t get_shard_generation(const StorageServer& server, uint64_t log_id) {
+uint64_t get_shard_generation(const StorageServer& server, LogId log_id) {
   const auto& witnesses = server.record.status().witnesses();
   const auto witness =
       std::ranges::find(witnesses, server.get_shard_index(log_id), &wire::ServerWitness::shard_index);
   return witness == witnesses.end() ? 0 : wire::get_generation(witness->durable_counter());
 }
 
-Failure make_deletion_error(uint64_t log_id) {
+Failure make_deletion_error(LogId log_id) {
   return make_error(ErrorCode::kNotFound, "log {} was deleted from storage", log_id);
 }
 
 }  // namespace
 
-LogManager::LogManager(const TermContext& context, LayoutPublisher& layout_publisher)
+LogManager::LogManager(const TermContext& context, LayoutPublisher& layout_publisher,
+                       std::function<void(LogId)> request_repair)
     : context_(context),
       inventory_(context.inventory),
       layout_publisher_(layout_publisher),
+      request_repair_(std::move(request_repair)),
       deletions_("log deletion", kMaxConcurrentDeletionCount, 30s,
                  std::bind_front(&LogManager::delete_replicas, this)) {
   for (const auto& [log_id, log] : inventory_.logs) {
@@ -65,29 +68,18 @@ Result<LogId> LogManager::allocate_log(stored::Log prototype, LogId colocated_lo
                                          : select_data_log_id(inventory_, server_ids, random_id));
   prototype.set_membership_number(1);
   prototype.mutable_member_ids()->Assign(server_ids.begin(), server_ids.end());
-<<<<<<< released
-  for (const uint64_t server_id : server_ids) {
-    if (const uint64_t generation = get_shard_generation(inventory_.servers.at(server_id), prototype.id())) {
-      (*prototype.mutable_member_generations())[server_id] = generation;
+  for (const ServerId server_id : server_ids) {
+    if (const uint64_t generation =
+            get_shard_generation(inventory_.servers.at(server_id), LogId(prototype.id()))) {
+      (*prototype.mutable_member_generations())[uint64_t{server_id}] = generation;
     }
   }
   if (prototype.has_disk() || prototype.has_group_id()) {
     *prototype.mutable_known_end() = wire::encode_position({});
   }
-  Log& log = inventory_.logs[prototype.id()];
-  log.record = std::move(prototype);
-  inventory_.save_log(log);
-  return log.record.id();
-||||||| 3101ec1
-  Log& log = inventory_.logs[prototype.id()];
-  log.record = std::move(prototype);
-  inventory_.save_log(log);
-  return log.record.id();
-=======
   Log& log = inventory_.logs[LogId(prototype.id())];
   *inventory_.edit_record(log) = std::move(prototype);
   return log.get_id();
->>>>>>> f59c5a9
 }
 
 Result<stored::Volume> LogManager::allocate_volume(const stored::Log& prototype, uint64_t size,
@@ -170,9 +162,9 @@ Task<Result<>> LogManager::delete_log_at_quorum(LogId log_id) {
     layout = build_log_layout(inventory_, log_id);
     inventory_.edit_record(inventory_.logs.at(log_id))->set_is_deletion_started(true);
     co_await inventory_.sync();
-    Result<uint64_t> promised_epoch = co_await repair::delete_log(context_.clients, layout);
+    Result<Epoch> promised_epoch = co_await repair::delete_log(context_.clients, layout);
     if (!promised_epoch) {
-      if (const std::optional<uint64_t> tombstone_epoch = co_await delete_remaining_replicas(log_id)) {
+      if (const std::optional<Epoch> tombstone_epoch = co_await delete_remaining_replicas(log_id)) {
         promised_epoch = *tombstone_epoch;
       }
     }
@@ -184,17 +176,10 @@ Task<Result<>> LogManager::delete_log_at_quorum(LogId log_id) {
   co_return {};
 }
 
-void LogManager::request_deletion_check(uint64_t log_id) {
-  if (const auto log = find_live_log(log_id);
-      log && (*log)->record.is_deletion_started() && deletion_check_) {
-    deletion_check_((*log)->record.group_id());
-  }
-}
-
 // Deletes the log on every server that is not lost, and returns the highest promised epoch of its tombstones.
 // A deleted log is not repaired, so its recorded membership loses its quorum when servers are replaced or
 // removed. Returns nullopt if a replica may remain, or if no server has a tombstone.
-Task<std::optional<uint64_t>> LogManager::delete_remaining_replicas(uint64_t log_id) {
+Task<std::optional<Epoch>> LogManager::delete_remaining_replicas(LogId log_id) {
   const repair::ReplicaCaller caller(context_.clients, log_id);
   std::vector<wire::StorageServer> servers;
   for (const auto& [server_id, server] : inventory_.servers) {
@@ -218,7 +203,7 @@ Task<std::optional<uint64_t>> LogManager::delete_remaining_replicas(uint64_t log
   if (!log || std::ranges::any_of(replies, is_inconclusive) || std::ranges::none_of(replies, is_tombstone)) {
     co_return std::nullopt;
   }
-  uint64_t promised_epoch = 0;
+  Epoch promised_epoch;
   for (const repair::ReplicaReply& reply : replies) {
     if (reply.is_missing()) {
       continue;
@@ -227,7 +212,7 @@ Task<std::optional<uint64_t>> LogManager::delete_remaining_replicas(uint64_t log
     if (!repair::check_response(reply.server, response)) {
       co_return std::nullopt;
     }
-    promised_epoch = std::max(promised_epoch, response->state().promised_epoch());
+    promised_epoch = std::max(promised_epoch, Epoch(response->state().promised_epoch()));
   }
   co_return promised_epoch;
 }
@@ -256,9 +241,8 @@ Task<Result<>> LogManager::fence_released_disks(LogId log_id, Epoch final_epoch)
     CO_RETURN_IF_ERROR(co_await run_all(std::move(fences)));
     co_await sleep_for(wire::kLeaseDuration);
     for (const std::string& disk_name : (*group)->record.disks()) {
-      stored::Disk& disk = inventory_.disks.at(disk_name).record;
-      disk.set_released_epoch(std::max(disk.released_epoch(), final_epoch));
-      inventory_.save_record(disk);
+      const auto disk = inventory_.edit_record(inventory_.disks.at(disk_name));
+      disk->set_released_epoch(std::max(Epoch(disk->released_epoch()), final_epoch));
     }
   }
   co_return {};
@@ -295,8 +279,8 @@ Task<Result<repair::ReplicaReplies>> LogManager::probe_log(LogId log_id) {
       continue;
     }
     CO_ASSIGN_OR_RETURN(Log* const log, find_live_log(log_id));
-    if (membership.number() > log->record.membership_number() && membership_adopter_) {
-      membership_adopter_(*log, membership);
+    if (membership.number() > log->record.membership_number()) {
+      adopt_membership(*log, membership);
     }
     if (membership.number() > log->record.membership_number()) {
       co_return make_error(ErrorCode::kUnavailable, "log {} has an unrecorded membership: number={}", log_id,
@@ -317,7 +301,7 @@ Task<Result<repair::ReplicaReplies>> LogManager::probe_layout(wire::LogLayout la
   };
   auto replies = co_await repair::call_quorum(layout.membership(), probe_replica, kProbeGracePeriod);
   if (is_deleted) {
-    co_return make_deletion_error(layout.log_id());
+    co_return make_deletion_error(LogId(layout.log_id()));
   }
   if (replies) {
     std::erase_if(*replies, std::not_fn(&repair::ReplicaReply::is_ok));
@@ -335,23 +319,10 @@ Result<> LogManager::set_membership(Log& log, const wire::Membership& membership
     }
     nonmember_ids.erase(ServerId(server.server_id()));
   }
-<<<<<<< released
-  log.record.set_membership_number(membership.number());
-  log.record.clear_lost_member_id();
-  log.record.mutable_nonmember_ids()->Assign(nonmember_ids.begin(), nonmember_ids.end());
-  log.record.clear_member_ids();
-  for (const wire::StorageServer& server : membership.members()) {
-    log.record.add_member_ids(server.server_id());
-||||||| 3101ec1
-  log.record.set_membership_number(membership.number());
-  log.record.mutable_nonmember_ids()->Assign(nonmember_ids.begin(), nonmember_ids.end());
-  log.record.clear_member_ids();
-  for (const wire::StorageServer& server : membership.members()) {
-    log.record.add_member_ids(server.server_id());
-=======
   {
     const auto record = inventory_.edit_record(log);
     record->set_membership_number(membership.number());
+    record->clear_lost_member_id();
     record->mutable_nonmember_ids()->Assign(nonmember_ids.begin(), nonmember_ids.end());
     record->clear_member_ids();
     for (const wire::StorageServer& server : membership.members()) {
@@ -361,10 +332,30 @@ Result<> LogManager::set_membership(Log& log, const wire::Membership& membership
     for (const wire::StorageServer& server : membership.next_members()) {
       record->add_next_member_ids(server.server_id());
     }
->>>>>>> f59c5a9
   }
   layout_publisher_.publish_log(log.record);
   return {};
+}
+
+void LogManager::adopt_membership(Log& log, const wire::Membership& membership) {
+  if (!wire::validate_membership(membership)) {
+    return;
+  }
+  inventory_.add_absent_servers(membership);
+  inventory_.edit_without_saving(log).set_is_created(true);
+  if (set_membership(log, membership)) {
+    log_warning("adopted a membership that the catalog did not record: log_id={} number={}", log.get_id(),
+                membership.number());
+    request_repair_(log.get_id());
+  }
+}
+
+Task<> LogManager::adopt_newer_membership(wire::LogLayout layout) {
+  const auto membership = co_await repair::find_newer_membership(context_.clients, layout);
+  const auto log = find_live_log(LogId(layout.log_id()));
+  if (membership && log && (*log)->record.membership_number() == layout.membership().number()) {
+    adopt_membership(**log, *membership);
+  }
 }
 
 }  // namespace handoff::controller

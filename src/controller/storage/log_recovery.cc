@@ -14,23 +14,7 @@
 namespace handoff::controller {
 namespace {
 
-<<<<<<< released
-std::string describe_offsets(const stored::Volume& volume, uint64_t log_id) {
-||||||| 3101ec1
-// Returns the index of the log in its volume.
-int find_log_index(const stored::Volume& volume, uint64_t log_id) {
-  return static_cast<int>(std::ranges::find(volume.log_ids(), log_id) - volume.log_ids().begin());
-}
-
-std::string describe_offsets(const stored::Volume& volume, uint64_t log_id) {
-=======
-// Returns the index of the log in its volume.
-int find_log_index(const stored::Volume& volume, LogId log_id) {
-  return static_cast<int>(std::ranges::find(volume.log_ids(), uint64_t{log_id}) - volume.log_ids().begin());
-}
-
 std::string describe_offsets(const stored::Volume& volume, LogId log_id) {
->>>>>>> f59c5a9
   if (volume.log_ids_size() == 1) {
     return "the whole disk";
   }
@@ -62,7 +46,7 @@ Task<bool> LogRecovery::plan_recovery(bool is_damaged) {
   Result<repair::Survey> survey =
       co_await repair::survey_replicas(context_.clients, layout_, recovery_.down_ids);
   if (!survey && survey.error().code != ErrorCode::kNotFound) {
-    co_await repair_.adopt_newer_membership(layout_);
+    co_await logs_.adopt_newer_membership(layout_);
     const auto log = logs_.find_live_log(log_id_);
     if (!log || (*log)->record.membership_number() != layout_.membership().number()) {
       co_return co_await plan_recovery(is_damaged);
@@ -88,7 +72,7 @@ Task<bool> LogRecovery::plan_recovery(bool is_damaged) {
     report_.set_source(source->server.name());
     *report_.mutable_position() = source->response->state().last();
     recovery_.minimum = source->get_last_position();
-    recovery_.accepts_mixed_source = survey->mixed_server_ids.contains(source->server.server_id());
+    recovery_.accepts_mixed_source = survey->mixed_server_ids.contains(ServerId(source->server.server_id()));
   }
   Result<> result = assess_loss(**log, source);
   // An absent member that may return comes first, because it may avoid the loss.
@@ -99,7 +83,7 @@ Task<bool> LogRecovery::plan_recovery(bool is_damaged) {
     result = check_no_loss_is_detected(**log, *survey);
     for (const repair::ReplicaReply& reply : survey->replies) {
       if (!reply.response && (*log)->record.has_disk()) {
-        absent_ids_.push_back(reply.server.server_id());
+        absent_ids_.emplace_back(reply.server.server_id());
       }
     }
     report_.set_loss_description("no loss was detected");
@@ -128,7 +112,7 @@ Task<> LogRecovery::add_learners(repair::Survey& survey) const {
     co_return;
   }
   std::vector<wire::StorageServer> servers;
-  for (const uint64_t server_id : (*log)->record.nonmember_ids()) {
+  for (const ServerId server_id : decode_ids<ServerId>((*log)->record.nonmember_ids())) {
     const StorageServer& server = inventory.servers.at(server_id);
     const auto is_surveyed = [&](const repair::ReplicaReply& reply) {
       return reply.server.server_id() == server_id;
@@ -149,7 +133,7 @@ Task<> LogRecovery::add_learners(repair::Survey& survey) const {
         !co_await repair::has_copied_data(context_.clients, log_id_, reply)) {
       continue;
     }
-    const uint64_t server_id = reply.server.server_id();
+    const ServerId server_id{reply.server.server_id()};
     MoveHistory history;
     history.copied_bytes[server_id] =
         co_await repair::fetch_live_bytes(context_.clients, reply.server, log_id_);
@@ -160,7 +144,7 @@ Task<> LogRecovery::add_learners(repair::Survey& survey) const {
     }
     const auto can_replace = [&](const repair::ReplicaReply& member) {
       return !member.response &&
-             is_valid_move(inventory, **current, {member.server.server_id(), server_id}, history);
+             is_valid_move(inventory, **current, {ServerId(member.server.server_id()), server_id}, history);
     };
     if (!has_source || (current && std::ranges::any_of(survey.replies, can_replace))) {
       survey.replies.push_back(reply);
@@ -271,7 +255,7 @@ Result<> LogRecovery::check_no_loss_is_detected(const Log& log, const repair::Su
       cause = contains_value(layout_.declared_lost_server_ids(), member.server_id()) ? "" : "does not vote";
     } else if (reply.get_contribution() == wire::Contribution::kSuspectVote) {
       cause = "has dropped a write that it may have acknowledged";
-    } else if (survey.mixed_server_ids.contains(member.server_id())) {
+    } else if (survey.mixed_server_ids.contains(ServerId(member.server_id()))) {
       cause = "is partly copied";
     }
     if (!cause.empty()) {
@@ -296,15 +280,9 @@ Result<> LogRecovery::select_members(const Log& log, const repair::Survey& surve
                       reply.has_replica() ? reply.get_last_position() : wire::Position(),
                       contains_value(log.record.member_ids(), reply.server.server_id()));
   });
-<<<<<<< released
   // A replica that is left out may be the only one to have promised its epoch.
   recovery_.promised_epoch = std::max(recovery_.promised_epoch, repair::get_max_promised_epoch(replies));
-  replies.resize(std::min(replies.size(), kReplicaCount), replies.front());
-||||||| 3101ec1
-  replies.resize(std::min(replies.size(), kReplicaCount), replies.front());
-=======
   replies.resize(std::min(replies.size(), wire::kReplicaCount), replies.front());
->>>>>>> f59c5a9
   Log selection = log;
   stored::Log& selected = Inventory::edit_without_saving(selection);
   selected.clear_member_ids();
@@ -396,20 +374,21 @@ Result<> LogRecovery::assess_loss(const Log& log, const repair::ReplicaReply* so
                     position.sequence, position.epoch));
   }
   if (source != nullptr &&
-      contains_value(inventory.servers.at(source->server.server_id()).record.status().damaged_log_ids(),
-                     log_id_)) {
+      contains_value(
+          inventory.servers.at(ServerId(source->server.server_id())).record.status().damaged_log_ids(),
+          log_id_)) {
     report_.mutable_loss_description()->append(
         "; the source also has damaged sectors, which read as EIO unless another replica has them");
   }
   return {};
 }
 
-Task<uint64_t> LogRecovery::find_last_data_epoch(uint64_t group_id) {
+Task<Epoch> LogRecovery::find_last_data_epoch(GroupId group_id) {
   const auto group = context_.inventory.find_group(group_id);
   if (!group) {
-    co_return 0;
+    co_return Epoch();
   }
-  uint64_t epoch = 0;
+  Epoch epoch;
   const auto probe_data_log = [&](wire::LogLayout log) -> Task<Result<>> {
     repair::ReplicaCaller caller(context_.clients, log);
     caller.skip_servers(recovery_.down_ids);
@@ -446,15 +425,15 @@ Task<Result<>> LogRecovery::force_recovery() {
       context_.inventory.edit_record(*log)->add_nonmember_ids(server.server_id());
     }
   }
-  const uint64_t group_id = log->record.group_id();
+  const GroupId group_id{log->record.group_id()};
   co_await sync_records();
   // Without the promise of a takeover that the catalog lacks, the deposed owner would regain its lease.
-  const uint64_t data_epoch = co_await find_last_data_epoch(group_id);
+  const Epoch data_epoch = co_await find_last_data_epoch(group_id);
   recovery_.promised_epoch = std::max(recovery_.promised_epoch, data_epoch);
   // Neither membership numbers nor epochs rise by one per microsecond. If the clock is behind the known ones,
   // the stride alone skips those that a lossy recovery of the catalog has forgotten.
   const uint64_t wall_time_us = std::max(0ns, Duration(context_.get_wall_time_ns())) / 1us;
-  const uint64_t max_used_number = std::max(
+  const uint64_t max_used_number = std::max<uint64_t>(
       {wall_time_us, layout_.membership().number() + 1, recovery_.promised_epoch, recovery_.minimum.epoch});
   recovery_.min_membership_number = align_up(max_used_number + 1, wire::kMinEpochStride);
   CO_RETURN_IF_ERROR(co_await repair::force_recovery(context_.clients, layout_, recovery_,
@@ -462,18 +441,17 @@ Task<Result<>> LogRecovery::force_recovery() {
   // Until here, the repetition of an interrupted recovery must report the same loss.
   CO_ASSIGN_OR_RETURN(Log* const recovered, logs_.find_live_log(log_id_));
   recovered->seen_position = {};
-  stored::Log& record = recovered->record;
+  const auto record = context_.inventory.edit_record(*recovered);
   const auto is_lost = [this](const wire::LogPosition& position) {
     return wire::decode_position(position) > recovery_.minimum &&
            position.epoch() < recovery_.min_membership_number;
   };
-  if (is_lost(record.final_position())) {
-    record.clear_final_position();
+  if (is_lost(record->final_position())) {
+    record->clear_final_position();
   }
-  if (is_lost(record.known_end())) {
-    *record.mutable_known_end() = wire::encode_position(recovery_.minimum);
+  if (is_lost(record->known_end())) {
+    *record->mutable_known_end() = wire::encode_position(recovery_.minimum);
   }
-  context_.inventory.save_record(record);
   log_warning("recovered a log without a quorum: log_id={} subject={} source={} position=({}, {}) loss={}",
               log_id_, quote_text(report_.subject()), report_.source(), recovery_.minimum.epoch,
               recovery_.minimum.sequence, quote_text(report_.loss_description()));
@@ -487,8 +465,9 @@ Task<Result<>> LogRecovery::store_membership(wire::Membership membership) {
                          "the membership changed during the recovery: log_id={}", log_id_);
   }
   // A server that has missed an earlier recovery keeps that position.
-  for (const uint64_t server_id : absent_ids_) {
-    log->record.mutable_recovered_positions()->insert({server_id, wire::encode_position(recovery_.minimum)});
+  for (const ServerId server_id : absent_ids_) {
+    Inventory::edit_without_saving(*log).mutable_recovered_positions()->insert(
+        {server_id, wire::encode_position(recovery_.minimum)});
   }
   CO_RETURN_IF_ERROR(logs_.set_membership(*log, membership));
   co_await sync_records();

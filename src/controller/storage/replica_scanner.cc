@@ -23,9 +23,9 @@ Future<ReplicaScanner::ServerIds> ReplicaScanner::request_scan() {
   return requested_scan_ ? *requested_scan_ : requested_scan_.emplace();
 }
 
-void ReplicaScanner::invalidate_listing(uint64_t server_id) {
+void ReplicaScanner::invalidate_listing(ServerId server_id) {
   invalidated_ids_.insert(server_id);
-  repair_.set_listed_shards(server_id, {});
+  repair_.get_health_tracker().set_listed_shards(server_id, {});
   validating_scan_ = request_scan();
 }
 
@@ -37,7 +37,7 @@ Task<> ReplicaScanner::wait_for_invalidated_listings(TimePoint deadline) {
 
 Task<Result<>> ReplicaScanner::confirm_memberships() {
   std::vector<std::string> names;
-  for (const uint64_t server_id : co_await request_scan().wait()) {
+  for (const ServerId server_id : co_await request_scan().wait()) {
     const StorageServer& server = context_.inventory.servers.at(server_id);
     if (!server.is_retired() && !server.record.is_declared_lost()) {
       names.push_back(server.get_name());
@@ -77,7 +77,7 @@ Task<ReplicaScanner::ServerIds> ReplicaScanner::scan_servers() {
     }
   }
   // The shards that have answered in every pass, by server ID.
-  std::map<uint64_t, std::set<uint64_t>> listed_shards;
+  std::map<ServerId, std::set<uint64_t>> listed_shards;
   co_await run_for_each(up_ids, kMaxConcurrentListingCount, [&](ServerId server_id) -> Task<> {
     listed_shards[server_id] = co_await collect_expectations(server_id);
   });
@@ -105,7 +105,7 @@ Task<ReplicaScanner::ServerIds> ReplicaScanner::scan_servers() {
       }
     }
     if (!invalidated_ids_.contains(server_id)) {
-      repair_.set_listed_shards(server_id, std::move(shard_indexes));
+      repair_.get_health_tracker().set_listed_shards(server_id, std::move(shard_indexes));
     }
   }
   co_return unlisted_ids;
@@ -153,7 +153,7 @@ ReplicaScanner::Expectation* ReplicaScanner::find_expectation(LogId log_id) {
   return entry == log_ids_.end() || *entry != log_id ? nullptr : &expectations_[entry - log_ids_.begin()];
 }
 
-Task<std::set<uint64_t>> ReplicaScanner::collect_expectations(uint64_t server_id) {
+Task<std::set<uint64_t>> ReplicaScanner::collect_expectations(ServerId server_id) {
   const StorageServer& server = context_.inventory.servers.at(server_id);
   const Listing listing = co_await list_replicas(server);
   for (const repair::ReplicaSummary& replica : listing.replicas) {
@@ -228,7 +228,7 @@ Task<> ReplicaScanner::adopt_membership(const StorageServer& server, LogId log_i
   const auto response = co_await caller.call(server.get_descriptor(), wire::kProbe);
   const auto log = logs_.find_live_log(log_id);
   if (response && log && response->state().membership().number() > (*log)->record.membership_number()) {
-    repair_.adopt_membership(**log, response->state().membership());
+    logs_.adopt_membership(**log, response->state().membership());
   }
 }
 
@@ -256,7 +256,7 @@ void ReplicaScanner::check_replicas(const StorageServer& server, const Listing& 
     if (!is_lagging && !expected->has_lagging_member) {
       continue;
     }
-    std::vector<uint64_t>& lagging_ids = log.lagging_server_ids;
+    std::vector<ServerId>& lagging_ids = log.lagging_server_ids;
     std::erase(lagging_ids, server.get_id());
     std::erase(log.available_server_ids, server.get_id());
     if (is_lagging) {

@@ -37,21 +37,9 @@ Task<Result<wire::StorageReportResponse>> StorageRegistry::handle_report(wire::S
   CO_RETURN_IF_ERROR(wire::validate_server(status.server()));
   CO_RETURN_IF_ERROR(check_message_size(status));
   CO_RETURN_IF_ERROR(wire::validate_witnesses(status.witnesses(), status.server().shard_count()));
-<<<<<<< released
   const stored::Cluster& cluster = inventory_.cluster;
   if (cluster.cluster_id() == 0 && status.cluster_id() != 0) {
-    set_cluster_id(status.cluster_id());
-||||||| 3101ec1
-  stored::Cluster& cluster = inventory_.cluster;
-  if (cluster.cluster_id() == 0) {
-    cluster.set_cluster_id(status.cluster_id() != 0 ? status.cluster_id() : context_.generate_id());
-    inventory_.save_record(cluster);
-=======
-  const stored::Cluster& cluster = inventory_.cluster;
-  if (cluster.cluster_id() == 0) {
-    inventory_.edit_cluster()->set_cluster_id(status.cluster_id() != 0 ? status.cluster_id()
-                                                                       : context_.generate_id());
->>>>>>> f59c5a9
+    set_cluster_id(ClusterId(status.cluster_id()));
   }
   wire::StorageReportResponse response;
   response.set_cluster_id(cluster.cluster_id());
@@ -61,16 +49,8 @@ Task<Result<wire::StorageReportResponse>> StorageRegistry::handle_report(wire::S
   }
   CO_RETURN_IF_ERROR(co_await check_storage_admission(context_, status));
 
-<<<<<<< released
-  StorageServer& server = inventory_.servers[status.server().server_id()];
-||||||| 3101ec1
-  const bool adopts_cluster_id = status.cluster_id() == 0 && status.incarnation() != 0;
-  StorageServer& server = inventory_.servers[status.server().server_id()];
-=======
-  const bool adopts_cluster_id = status.cluster_id() == 0 && status.incarnation() != 0;
   StorageServer& server = inventory_.servers[ServerId(status.server().server_id())];
   server.device_writes.record_value(status.device_written_bytes(), status.incarnation());
->>>>>>> f59c5a9
   update_record(server, std::move(status));
   first_report_time_ = first_report_time_.value_or(get_time());
   ids_by_name_[server.get_name()].insert(server.get_id());
@@ -84,11 +64,9 @@ Task<Result<wire::StorageReportResponse>> StorageRegistry::handle_report(wire::S
   co_return response;
 }
 
-<<<<<<< released
 // It generates an ID if known_id is 0.
-void StorageRegistry::set_cluster_id(uint64_t known_id) {
-  inventory_.cluster.set_cluster_id(known_id != 0 ? known_id : context_.generate_id());
-  inventory_.save_record(inventory_.cluster);
+void StorageRegistry::set_cluster_id(ClusterId known_id) {
+  inventory_.edit_cluster()->set_cluster_id(known_id != 0 ? known_id : ClusterId(context_.generate_id()));
   inventory_.has_unsynced_cluster_id = true;
   tasks_.spawn([this]() -> Task<> {
     co_await inventory_.sync();
@@ -105,39 +83,21 @@ bool StorageRegistry::can_generate_cluster_id() {
     }
     up_count += server.is_up() ? 1 : 0;
   }
-  return up_count >= kReplicaCount && get_time() >= inventory_.host_catalog_expiry_time &&
+  return up_count >= wire::kReplicaCount && get_time() >= inventory_.host_catalog_expiry_time &&
          (context_.options.is_new_cluster || get_time() >= *first_report_time_ + kClusterIdDelay);
 }
 
 void StorageRegistry::record_witnesses(const wire::Witnesses& witnesses) {
   for (const wire::ServerWitness& witness : witnesses) {
-    const auto server = inventory_.servers.find(witness.server_id());
+    const auto server = inventory_.servers.find(ServerId(witness.server_id()));
     if (server != inventory_.servers.end() && witness.durable_counter() > 0 &&
         witness.shard_index() < server->second.get_descriptor().shard_count() &&
-        wire::merge_witness(*server->second.record.mutable_witnesses(), witness)) {
+        wire::merge_witness(*Inventory::edit_without_saving(server->second).mutable_witnesses(), witness)) {
       histories_[server->first].has_unsaved_witnesses = true;
     }
   }
 }
 
-||||||| 3101ec1
-=======
-void StorageRegistry::add_host_witnesses(const wire::WitnessList& list) {
-  for (const wire::ServerWitness& witness : list.witnesses()) {
-    const auto entry = inventory_.servers.find(ServerId(witness.server_id()));
-    if (entry == inventory_.servers.end()) {
-      continue;
-    }
-    StorageServer& server = entry->second;
-    auto witnesses = server.record.witnesses();
-    if (witness.shard_index() < server.get_descriptor().shard_count() &&
-        wire::merge_witness(witnesses, witness)) {
-      *inventory_.edit_record(server)->mutable_witnesses() = std::move(witnesses);
-    }
-  }
-}
-
->>>>>>> f59c5a9
 void StorageRegistry::update_witnesses(StorageServer& server, wire::StorageStatus& status) {
   const wire::StorageStatus& previous = server.record.status();
   wire::raise_counters(*status.mutable_durable_counters(), previous.durable_counters());
@@ -155,13 +115,13 @@ void StorageRegistry::update_witnesses(StorageServer& server, wire::StorageStatu
 }
 
 // While the catalog is read-only, periodic writes of the record would only accumulate.
-void StorageRegistry::save_witnesses_if_due(const StorageServer& server) {
+void StorageRegistry::save_witnesses_if_due(StorageServer& server) {
   ReportHistory& history = histories_[server.get_id()];
   if (inventory_.check_writable() && history.has_unsaved_witnesses &&
       get_time() >= history.last_save_time + wire::kWitnessSaveInterval) {
     history.last_save_time = get_time();
     history.has_unsaved_witnesses = false;
-    inventory_.save_record(server.record);
+    inventory_.save_pending_changes(server);
   }
 }
 
@@ -173,20 +133,12 @@ void StorageRegistry::update_record(StorageServer& server, wire::StorageStatus s
   const bool has_returned = server.record.is_superseded() && !status.is_quarantined();
   const bool has_restarted = status.incarnation() != previous.incarnation();
   const bool is_newly_quarantined = status.is_quarantined() && !previous.is_quarantined();
-<<<<<<< released
   if (status.server().address() != previous.server().address()) {
     server.address_check = {};
     server.address_check.require_probe("it has not answered at its address yet");
-||||||| 3101ec1
-  if (status.offline_shards().empty()) {
-    server.record.set_is_declared_lost(false);
-=======
+  }
   // Most reports change only counters, and are not stored.
   stored::StorageServer& record = inventory_.edit_without_saving(server);
-  if (status.offline_shards().empty()) {
-    record.set_is_declared_lost(false);
->>>>>>> f59c5a9
-  }
   *record.mutable_status() = std::move(status);
   if (has_returned) {
     record.set_is_superseded(false);
@@ -213,14 +165,8 @@ void StorageRegistry::update_record(StorageServer& server, wire::StorageStatus s
   history.has_unsaved_witnesses = true;
   if (has_moved || has_returned || has_restarted || is_newly_quarantined) {
     history.last_save_time = get_time();
-<<<<<<< released
     history.has_unsaved_witnesses = false;
-    inventory_.save_record(server.record);
-||||||| 3101ec1
-    inventory_.save_record(server.record);
-=======
     inventory_.save_pending_changes(server);
->>>>>>> f59c5a9
   }
   update_state(server);
 }
@@ -229,7 +175,7 @@ void StorageRegistry::record_report(StorageServer& server) {
   histories_[server.get_id()].has_reported = true;
   server.reports.record_report();
   if (server.record.status().offline_shards().empty()) {
-    server.record.set_is_declared_lost(false);
+    Inventory::edit_without_saving(server).set_is_declared_lost(false);
   }
 }
 
@@ -245,7 +191,8 @@ Task<> StorageRegistry::probe_address(StorageServer& server) {
   server.address_check.end_probe(result);
   if (result && !was_reachable) {
     record_report(server);
-    save_server(server);
+    inventory_.save_pending_changes(server);
+    update_state(server);
   }
 }
 
@@ -272,14 +219,13 @@ void StorageRegistry::retire_predecessors(const StorageServer& server,
   }
 }
 
-<<<<<<< released
 // The data may have the only intact copy of a sector, and no record says which logs it belongs to. The delay
 // covers the reports of damage that the last rebuilds have found.
 bool StorageRegistry::can_release_retained_data(const StorageServer& server) {
   const auto has_damaged_log = [](const StorageServer& other) {
     return !other.is_lost &&
-           std::ranges::any_of(other.record.status().damaged_log_ids(),
-                               [&](uint64_t log_id) { return other.log_ids.contains(log_id); });
+           std::ranges::any_of(decode_ids<LogId>(other.record.status().damaged_log_ids()),
+                               [&](LogId log_id) { return other.log_ids.contains(log_id); });
   };
   const bool is_needed = !server.log_ids.empty() ||
                          std::ranges::any_of(inventory_.servers | std::views::values, has_damaged_log);
@@ -288,19 +234,6 @@ bool StorageRegistry::can_release_retained_data(const StorageServer& server) {
   return get_time() >= release_time;
 }
 
-void StorageRegistry::save_server(StorageServer& server) {
-  inventory_.save_record(server.record);
-  update_state(server);
-}
-
-||||||| 3101ec1
-void StorageRegistry::save_server(StorageServer& server) {
-  inventory_.save_record(server.record);
-  update_state(server);
-}
-
-=======
->>>>>>> f59c5a9
 void StorageRegistry::update_state(StorageServer& server) {
   const ReportHistory& history = histories_[server.get_id()];
   const Duration report_age = get_time() - server.reports.get_last_report_time();

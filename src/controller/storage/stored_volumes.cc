@@ -31,7 +31,7 @@ const stored::Volume& get_labeled_volume(const stored::LogLabel& label) {
   return label.has_image() ? label.image().volume() : label.disk().volume();
 }
 
-std::optional<StoredVolume> find_recorded_volume(const Inventory& inventory, uint64_t volume_id) {
+std::optional<StoredVolume> find_recorded_volume(const Inventory& inventory, VolumeId volume_id) {
   for (const auto& [name, disk] : inventory.disks) {
     if (disk.record.volume().id() == volume_id) {
       StoredVolume volume{describe_volume("disk", disk.record), build_disk_layout(inventory, disk.record)};
@@ -61,7 +61,7 @@ void update_addresses(const Inventory& inventory, wire::Membership& membership) 
 }
 
 Result<StoredVolume> find_labeled_volume(const Inventory& inventory, const LogSearch& search,
-                                         uint64_t volume_id) {
+                                         VolumeId volume_id) {
   const auto first_log = std::ranges::find_if(search.logs, [&](const auto& entry) {
     return volume_id != 0 && get_labeled_volume(entry.second.label).id() == volume_id;
   });
@@ -77,7 +77,7 @@ Result<StoredVolume> find_labeled_volume(const Inventory& inventory, const LogSe
   overlay.set_size(labeled.size());
   overlay.set_segment_size(labeled.segment_size());
   *overlay.mutable_sealed_positions() = labeled.sealed_positions();
-  for (const uint64_t log_id : labeled.log_ids()) {
+  for (const LogId log_id : decode_ids<LogId>(labeled.log_ids())) {
     const auto log = search.logs.find(log_id);
     if (log == search.logs.end()) {
       return make_error(ErrorCode::kFailedPrecondition, "no server that is up has log {} of volume {:016x}",
@@ -154,7 +154,7 @@ Task<v1::StoredVolumeList> list_unrecorded_volumes(const TermContext& context) {
   co_return list;
 }
 
-Task<Result<StoredVolume>> find_stored_volume(const TermContext& context, uint64_t volume_id) {
+Task<Result<StoredVolume>> find_stored_volume(const TermContext& context, VolumeId volume_id) {
   if (std::optional<StoredVolume> recorded = find_recorded_volume(context.inventory, volume_id)) {
     co_return std::move(*recorded);
   }

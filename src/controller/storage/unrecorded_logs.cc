@@ -38,12 +38,12 @@ std::string describe_label(const stored::LogLabel& label) {
 
 }  // namespace
 
-bool is_recorded_log(const Inventory& inventory, uint64_t log_id) {
+bool is_recorded_log(const Inventory& inventory, LogId log_id) {
   return inventory.logs.contains(log_id) || wire::is_catalog_log_id(log_id);
 }
 
-Task<Result<>> add_unrecorded_replica(const TermContext& context, const StorageServer& server,
-                                      uint64_t log_id, UnrecordedLogs& logs) {
+Task<Result<>> add_unrecorded_replica(const TermContext& context, const StorageServer& server, LogId log_id,
+                                      UnrecordedLogs& logs) {
   wire::ProbeRequest request;
   request.set_include_label(true);
   const repair::ReplicaCaller caller(context.clients, log_id);
@@ -70,14 +70,14 @@ Task<Result<>> add_unrecorded_replica(const TermContext& context, const StorageS
 }
 
 Task<LogSearch> search_unrecorded_logs(const TermContext& context) {
-  std::vector<uint64_t> server_ids;
+  std::vector<ServerId> server_ids;
   server_ids.reserve(context.inventory.servers.size());
   for (const auto& [server_id, server] : context.inventory.servers) {
     server_ids.push_back(server_id);
   }
   LogSearch search;
   std::set<std::string> unlisted_names;
-  co_await run_for_each(std::move(server_ids), kMaxConcurrentListingCount, [&](uint64_t server_id) -> Task<> {
+  co_await run_for_each(std::move(server_ids), kMaxConcurrentListingCount, [&](ServerId server_id) -> Task<> {
     const StorageServer& server = context.inventory.servers.at(server_id);
     const bool is_listed = server.is_up() && co_await search_server(context, server, search.logs);
     if (!is_listed && !server.is_retired() && !server.record.is_declared_lost()) {
@@ -95,7 +95,7 @@ Task<LogSearch> search_unrecorded_logs(const TermContext& context) {
 
 std::string describe_unrecorded_log(const Inventory& inventory, const UnrecordedLog& log) {
   std::set<std::string> names;
-  for (const uint64_t server_id : log.holder_ids) {
+  for (const ServerId server_id : log.holder_ids) {
     if (const auto server = inventory.servers.find(server_id); server != inventory.servers.end()) {
       names.insert(server->second.get_name());
     }
@@ -104,7 +104,7 @@ std::string describe_unrecorded_log(const Inventory& inventory, const Unrecorded
                                      describe_label(log.label), fmt::join(names, ", ")));
 }
 
-Task<bool> has_tombstone(const TermContext& context, uint64_t log_id) {
+Task<bool> has_tombstone(const TermContext& context, LogId log_id) {
   std::vector<wire::StorageServer> servers;
   for (const auto& [server_id, server] : context.inventory.servers) {
     if (server.is_up()) {

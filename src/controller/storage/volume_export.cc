@@ -15,13 +15,9 @@ constexpr uint64_t kWindowSize = kMiB;
 constexpr size_t kMaxChunkSize = 256 * kKiB;
 constexpr size_t kMaxInFlightWindowCount = 16;
 constexpr Duration kReadTimeout = 30s;
-<<<<<<< released
 // The client detects a stalled export, and the controller a closed one, only through messages.
 constexpr Duration kMaxIdleDuration = 1s;
-||||||| 3101ec1
-=======
 constexpr Duration kChangeCheckInterval = 1s;
->>>>>>> f59c5a9
 constexpr Duration kCommitTimeout = 2s;
 constexpr Duration kCommitProbeInterval = 20ms;
 
@@ -148,9 +144,9 @@ Task<Result<ByteRange>> find_next_window(std::span<Layer> layers, ByteRange rang
 
 class RangeReader {
  public:
-  RangeReader(replication::StoragePool& pool, const wire::DiskLayout& disk,
+  RangeReader(replication::StoragePool& pool, Semaphore& read_slots, const wire::DiskLayout& disk,
               const std::vector<ByteRange>& ranges)
-      : layers_{Layer(pool, disk.overlay())}, ranges_(ranges.begin(), ranges.end()) {
+      : read_slots_(read_slots), layers_{Layer(pool, disk.overlay())}, ranges_(ranges.begin(), ranges.end()) {
     if (disk.has_base()) {
       layers_.emplace_back(pool, disk.base());
     }
@@ -165,30 +161,44 @@ class RangeReader {
     }
     v1::DataChunk chunk = std::move(chunks_.front());
     chunks_.pop_front();
+    if (chunk.data().empty()) {
+      progress_time_ = get_time() + kMaxIdleDuration;
+    }
     co_return std::move(chunk);
   }
 
  private:
   Task<Result<>> read_next_windows() {
     std::vector<Task<Result<Chunks>>> reads;
+    uint64_t scanned_offset = 0;
     while (!ranges_.empty() && reads.size() < kMaxInFlightWindowCount) {
       ByteRange& range = ranges_.front();
-      CO_ASSIGN_OR_RETURN(const ByteRange window, co_await find_next_window(layers_, range));
+      CO_ASSIGN_OR_RETURN(const ByteRange window, co_await find_next_window(layers_, range, progress_time_));
       if (window.length > 0) {
-        reads.push_back(read_window(layers_, window));
+        reads.push_back(read_admitted_window(read_slots_, layers_, window));
       }
       range = make_range(window.end(), range.end());
       if (range.length == 0) {
         ranges_.pop_front();
+      }
+      scanned_offset = window.end();
+      if (get_time() >= progress_time_) {
+        break;
       }
     }
     for (Result<Chunks>& chunks : co_await collect_results(std::move(reads))) {
       CO_RETURN_IF_ERROR(chunks);
       std::ranges::move(*chunks, std::back_inserter(chunks_));
     }
+    if (get_time() >= progress_time_) {
+      chunks_.emplace_back().set_offset(scanned_offset);
+    }
     co_return {};
   }
 
+  Semaphore& read_slots_;
+  // When the next empty chunk is due.
+  TimePoint progress_time_ = get_time() + kMaxIdleDuration;
   std::vector<Layer> layers_;
   std::deque<ByteRange> ranges_;
   std::deque<v1::DataChunk> chunks_;
@@ -212,15 +222,16 @@ wire::Position get_recoverable_position(const wire::Membership& membership,
 // Any committed record is on a replica of the first quorum, so that quorum's highest position is the target.
 Task<Result<wire::Position>> find_committed_position(const TermContext& context, LogManager& logs,
                                                      const wire::LogLayout& log) {
-  const repair::ReplicaCaller caller(context.clients, LogId(log.log_id()));
+  const LogId log_id{log.log_id()};
+  const repair::ReplicaCaller caller(context.clients, log_id);
   TimePoint deadline = get_time() + kCommitTimeout;
   std::optional<wire::Position> target;
   while (true) {
-    CO_ASSIGN_OR_RETURN(auto replies, co_await logs.probe_log(log.log_id()));
+    CO_ASSIGN_OR_RETURN(auto replies, co_await logs.probe_log(log_id));
     const bool is_first_probe = !target;
     // The probe may have adopted a newer membership than that of `log`.
-    CO_RETURN_IF_ERROR(logs.find_live_log(log.log_id()));
-    const wire::LogLayout layout = build_log_layout(context.inventory, log.log_id());
+    CO_RETURN_IF_ERROR(logs.find_live_log(log_id));
+    const wire::LogLayout layout = build_log_layout(context.inventory, log_id);
     const wire::Membership& membership = layout.membership();
     if (is_first_probe && !repair::has_trusted_quorum(membership, replies, {})) {
       // The owner must not learn a membership that the catalog could still lose.
@@ -251,7 +262,9 @@ Task<Result<wire::Position>> find_committed_position(const TermContext& context,
   }
 }
 
-Task<Result<>> check_volume_is_unchanged(LogManager& logs, const wire::VolumeLayout& overlay) {
+}  // namespace
+
+Task<Result<>> check_volume_is_unchanged(LogManager& logs, wire::VolumeLayout overlay) {
   for (int index = 0; index < overlay.logs_size(); ++index) {
     const LogId log_id{overlay.logs(index).log_id()};
     CO_ASSIGN_OR_RETURN(const auto replies, co_await logs.probe_log(log_id));
@@ -266,21 +279,6 @@ Task<Result<>> check_volume_is_unchanged(LogManager& logs, const wire::VolumeLay
   co_return {};
 }
 
-<<<<<<< released
-Task<Result<>> export_ranges(replication::StoragePool& pool, Semaphore& read_slots, wire::DiskLayout disk,
-                             std::vector<ByteRange> ranges, ChunkSink sink) {
-  std::vector<Layer> layers{Layer(pool, disk.overlay())};
-  if (disk.has_base()) {
-    layers.emplace_back(pool, disk.base());
-||||||| 3101ec1
-Task<Result<>> export_ranges(replication::StoragePool& pool, wire::DiskLayout disk,
-                             std::vector<ByteRange> ranges, ChunkSink sink) {
-  std::vector<Layer> layers{Layer(pool, disk.overlay())};
-  if (disk.has_base()) {
-    layers.emplace_back(pool, disk.base());
-=======
-}  // namespace
-
 Task<Result<>> find_committed_positions(const TermContext& context, LogManager& logs,
                                         wire::VolumeLayout& overlay) {
   overlay.clear_sealed_positions();
@@ -288,59 +286,25 @@ Task<Result<>> find_committed_positions(const TermContext& context, LogManager& 
     CO_RETURN_IF_ERROR(co_await logs.create_logs({LogId(log.log_id())}));
     CO_ASSIGN_OR_RETURN(const wire::Position position, co_await find_committed_position(context, logs, log));
     *overlay.add_sealed_positions() = wire::encode_position(position);
->>>>>>> f59c5a9
   }
-<<<<<<< released
-  std::vector<Task<Result<Chunks>>> reads;
-  TimePoint deadline = get_time() + kMaxIdleDuration;
-  for (ByteRange range : ranges) {
-    while (range.length > 0) {
-      CO_ASSIGN_OR_RETURN(const ByteRange window, co_await find_next_window(layers, range, deadline));
-      range = {window.end(), range.end() - window.end()};
-      if (window.length > 0) {
-        reads.push_back(read_admitted_window(read_slots, layers, window));
-      }
-      if (reads.size() == kMaxInFlightWindowCount || get_time() >= deadline) {
-        CO_RETURN_IF_ERROR(co_await send_windows(std::exchange(reads, {}), sink));
-      }
-      if (get_time() >= deadline) {
-        v1::DataChunk progress;
-        progress.set_offset(range.offset);
-        CO_RETURN_IF_ERROR(co_await sink(progress));
-        deadline = get_time() + kMaxIdleDuration;
-      }
-||||||| 3101ec1
-  std::vector<Task<Result<Chunks>>> reads;
-  for (ByteRange range : ranges) {
-    while (range.length > 0) {
-      CO_ASSIGN_OR_RETURN(const ByteRange window, co_await find_next_window(layers, range));
-      range = {window.end(), range.end() - window.end()};
-      if (window.length > 0) {
-        reads.push_back(read_window(layers, window));
-      }
-      if (reads.size() == kMaxInFlightWindowCount) {
-        CO_RETURN_IF_ERROR(co_await send_windows(std::exchange(reads, {}), sink));
-      }
-=======
   co_return {};
 }
 
-ChunkSource read_ranges(replication::StoragePool& pool, const wire::DiskLayout& disk,
+ChunkSource read_ranges(replication::StoragePool& pool, Semaphore& read_slots, const wire::DiskLayout& disk,
                         const std::vector<ByteRange>& ranges) {
-  return std::bind_front(&RangeReader::read_chunk, std::make_shared<RangeReader>(pool, disk, ranges));
+  return std::bind_front(&RangeReader::read_chunk,
+                         std::make_shared<RangeReader>(pool, read_slots, disk, ranges));
 }
 
-ChunkSource read_unchanged_ranges(replication::StoragePool& pool, LogManager& logs,
-                                  const wire::DiskLayout& disk, const std::vector<ByteRange>& ranges) {
-  return [&logs, read_chunk = read_ranges(pool, disk, ranges), overlay = disk.overlay(),
+ChunkSource add_change_check(ChunkSource source, std::function<Task<Result<>>()> check_is_unchanged) {
+  return [read_chunk = std::move(source), check_is_unchanged = std::move(check_is_unchanged),
           next_check_time =
               get_time() + kChangeCheckInterval]() mutable -> Task<Result<std::optional<v1::DataChunk>>> {
     CO_ASSIGN_OR_RETURN(std::optional<v1::DataChunk> chunk, co_await read_chunk());
     // Only the last check is needed for correctness. The others end a long export early.
     if (!chunk || get_time() >= next_check_time) {
-      CO_RETURN_IF_ERROR(co_await check_volume_is_unchanged(logs, overlay));
+      CO_RETURN_IF_ERROR(co_await check_is_unchanged());
       next_check_time = get_time() + kChangeCheckInterval;
->>>>>>> f59c5a9
     }
     co_return std::move(chunk);
   };

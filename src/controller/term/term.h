@@ -58,7 +58,7 @@ struct LeadershipTerm {
   AutomaticRecovery automatic_recovery{context, logs, repair, images};
   ReplicaScanner scanner{context, logs, repair};
   StorageRegistry storage_registry{context, layout_publisher, repair, scanner};
-  CatalogRepair catalog_repair{context, repair, storage_registry};
+  CatalogRepair catalog_repair{context, logs, repair, storage_registry};
   PlacementMonitor placement_monitor{context, repair};
   GroupManager groups{context, host_client, authority,
                       [this](GroupId group_id) { reconciler.request_reconciliation(group_id); }};
