@@ -1,7 +1,9 @@
 // The driver of attach, takeover, restart and detach.
 
+#include "base/common/log.h"
 #include "base/common/scope_exit.h"
 #include "base/io/combinators.h"
+#include "base/io/race.h"
 #include "ownership/election.h"
 #include "ownership/holder.h"
 #include "ownership/ownership_group.h"
@@ -12,14 +14,44 @@ namespace {
 
 constexpr Duration kAcquisitionTimeout = 30s;
 constexpr Duration kReplicationTimeout = 100ms;
+constexpr Duration kMinEpochCheckInterval = 50ms;
+
+// No record is sent below the minimum epoch, which a forced recovery may raise after the election.
+Task<Result<>> fail_below_min_epoch(std::span<ReplicatedLog* const> logs, Epoch epoch) {
+  while (epoch >= get_min_epoch(logs)) {
+    co_await sleep_for(kMinEpochCheckInterval);
+  }
+  co_return make_error(ErrorCode::kStaleEpoch,
+                       "a log was recovered during the acquisition: epoch={} min_epoch={}", epoch,
+                       get_min_epoch(logs));
+}
 
 Task<Result<>> run_acquisition(Holder& holder, wire::OpenMode mode, Epoch max_owner_epoch,
                                std::function<Result<>()> check_request) {
   holder.get_logs().open_connections();
-  CO_ASSIGN_OR_RETURN(Election election, co_await win_election(holder.get_logs().get_owned_logs(), mode,
-                                                               max_owner_epoch, std::move(check_request)));
-  co_return co_await holder.start_recovered_epoch(election.epoch, std::move(election.ownership_tail),
-                                                  kElectionStragglerTimeout);
+  const auto logs = holder.get_logs().get_owned_logs();
+  StateMachine& machine = holder.get_machine();
+  while (true) {
+    CO_ASSIGN_OR_RETURN(Election election, co_await win_election(logs, mode, max_owner_epoch, check_request));
+    const Result<> started =
+        co_await race_tasks(holder.start_recovered_epoch(election.epoch, std::move(election.ownership_tail),
+                                                         kElectionStragglerTimeout),
+                            fail_below_min_epoch(logs, election.epoch));
+    if (started || machine.is_in<Ended>() || machine.get_epoch() >= get_min_epoch(logs)) {
+      co_return started;
+    }
+    log_info("repeating an election: group_id={} cause={}", holder.get_logs().get_group_id(),
+             started.error().message);
+    machine.repeat_election();
+    holder.get_reacquisition().cancel_tasks();
+    for (ReplicatedLog* log : logs) {
+      log->stop_leading(started.error());
+    }
+    // This displaces only its own record, or an owner that the election has already displaced. It waits for
+    // leases again, because the recovery may have erased the fence.
+    mode = wire::OPEN_MODE_TAKEOVER;
+    max_owner_epoch = machine.get_epoch();
+  }
 }
 
 // Gives the healthy replicas outside the quorum a short time to receive the end of each log.
@@ -37,6 +69,54 @@ Task<> wait_for_replication(std::span<ReplicatedLog* const> logs) {
   }
 }
 
+// Returns nullptr for a log that the earlier group did not have.
+const wire::LogCheckpoint* find_checkpoint(const wire::LogCheckpoints& checkpoints, ReplicatedLog& log) {
+  const auto checkpoint = std::ranges::find(checkpoints.logs(), uint64_t{log.get_replicas().get_log_id()},
+                                            &wire::LogCheckpoint::log_id);
+  return checkpoint == checkpoints.logs().end() ? nullptr : &*checkpoint;
+}
+
+// Applies the positions of `checkpoints`, and returns the logs whose ends this group then knows as well as
+// the earlier one did.
+std::vector<ReplicatedLog*> adopt_known_ends(const GroupLogs& logs, const wire::LogCheckpoints& checkpoints) {
+  std::vector<ReplicatedLog*> known_logs;
+  if (!checkpoints.logs().empty()) {
+    known_logs.push_back(&logs.get_ownership_log());
+  }
+  for (ReplicatedLog* log : logs.get_data_logs()) {
+    // The checkpoint of an added disk has no position until its epoch start has committed.
+    if (const auto* checkpoint = find_checkpoint(checkpoints, *log);
+        checkpoint != nullptr && checkpoint->committed().sequence() > 0) {
+      log->get_replicas().raise_read_floor(wire::decode_position(checkpoint->committed()));
+      known_logs.push_back(log);
+    }
+  }
+  for (ReplicatedLog* log : known_logs) {
+    log->get_replicas().set_read_floor_as_end(true);
+  }
+  return known_logs;
+}
+
+// A data log without a checkpoint may have records up to max_epoch. Returns the highest epoch that any may
+// have.
+Epoch restore_checkpoints(const GroupLogs& logs, const wire::LogCheckpoints& checkpoints, Epoch max_epoch) {
+  Epoch highest_epoch = max_epoch;
+  for (ReplicatedLog* log : logs.get_data_logs()) {
+    const wire::LogCheckpoint* checkpoint = find_checkpoint(checkpoints, *log);
+    log->restore_checkpoint(checkpoint != nullptr ? *checkpoint : log->get_checkpoint(max_epoch));
+    highest_epoch = std::max(highest_epoch, Epoch(log->get_checkpoint(max_epoch).max_epoch()));
+  }
+  return highest_epoch;
+}
+
+Task<Result<>> commit_detachment(Holder& holder) {
+  CO_RETURN_IF_ERROR(co_await holder.drain_logs("detach"));
+  FinalPositions data_positions = holder.get_logs().list_committed_positions();
+  data_positions.DeleteSubrange(0, 1);
+  const wire::OwnershipRecord record = holder.get_machine().start_detach(std::move(data_positions));
+  co_return co_await holder.get_logs().get_ownership_log().append_metadata(record.SerializeAsString()).wait();
+}
+
 }  // namespace
 
 Task<Result<>> OwnershipGroup::acquire_ownership(wire::OpenMode mode, Epoch max_owner_epoch,
@@ -49,6 +129,10 @@ Task<Result<>> OwnershipGroup::acquire_ownership(wire::OpenMode mode, Epoch max_
                          static_cast<int>(mode));
   }
   CO_RETURN_IF_ERROR(holder_->check_unclaimed());
+  if (holder_->get_logs().get_ownership_log().get_replicas().is_read_floor_end()) {
+    // connect_logs has set floors that are not the ends.
+    holder_->get_logs().set_read_floors_as_ends(false);
+  }
   machine.start_election();
   const ScopeExit end_unless_acquired([&machine] {
     if (machine.is_in<Electing, Acquiring>()) {
@@ -59,11 +143,13 @@ Task<Result<>> OwnershipGroup::acquire_ownership(wire::OpenMode mode, Epoch max_
       co_await run_with_timeout(run_acquisition(*holder_, mode, max_owner_epoch, std::move(check_request)),
                                 kAcquisitionTimeout, "starting a new epoch on a quorum of storage servers"));
   CO_RETURN_IF_ERROR(machine.check_state<Acquiring>("acquire"));
-  machine.start_serving();
+  holder_->start_serving();
   co_return {};
 }
 
-Task<Result<Epoch>> OwnershipGroup::probe_promised_epoch() {
+Task<Result<Epoch>> OwnershipGroup::probe_promised_epoch(wire::LogCheckpoints checkpoints) {
+  CO_RETURN_IF_ERROR(holder_->get_machine().check_state<Unowned>("probe"));
+  adopt_known_ends(holder_->get_logs(), checkpoints);
   holder_->get_logs().open_connections();
   CO_ASSIGN_OR_RETURN(const auto polls,
                       co_await probe_logs(holder_->get_logs().get_owned_logs(), kElectionStragglerTimeout));
@@ -78,17 +164,23 @@ Task<Result<Epoch>> OwnershipGroup::probe_promised_epoch() {
       ->get_max_promised_epoch();
 }
 
-Task<Result<>> OwnershipGroup::reacquire_after_restart(Epoch last_epoch, Epoch promised_epoch) {
+Task<Result<>> OwnershipGroup::reacquire_after_restart(Epoch last_epoch, wire::LogCheckpoints checkpoints,
+                                                       Epoch promised_epoch) {
   StateMachine& machine = holder_->get_machine();
   Reacquisition& reacquisition = holder_->get_reacquisition();
   CO_RETURN_IF_ERROR(machine.check_state<Unowned>("reacquire"));
+  const GroupLogs& logs = holder_->get_logs();
+  for (ReplicatedLog* log : adopt_known_ends(logs, checkpoints)) {
+    log->get_replicas().set_epoch(last_epoch);
+  }
+  const Epoch highest_epoch = restore_checkpoints(logs, checkpoints, std::max(last_epoch, promised_epoch));
   machine.start_restart(last_epoch);
   for (Backoff backoff(1ms, 200ms); machine.is_in<Restarting>();) {
-    const QuorumResponse poll =
-        co_await probe_replicas(holder_->get_logs().get_ownership_log().get_replicas());
-    if (!reacquisition.end_if_displaced(poll) && poll.has_quorum()) {
-      reacquisition.start_with_fence(
-          make_election_fence(std::max({last_epoch, promised_epoch, poll.get_max_promised_epoch()})));
+    const QuorumResponse poll = co_await probe_replicas(logs.get_ownership_log().get_replicas());
+    if (!reacquisition.end_if_displaced(poll) && poll.has_quorum() &&
+        co_await reacquisition.probe_data_logs()) {
+      reacquisition.start_with_fence(make_election_fence(
+          std::max(highest_epoch, poll.get_max_promised_epoch()), get_min_epoch(logs.get_owned_logs())));
     } else {
       co_await backoff.wait_for_retry();
     }
@@ -97,14 +189,17 @@ Task<Result<>> OwnershipGroup::reacquire_after_restart(Epoch last_epoch, Epoch p
   co_return machine.check_state<Owned>("reacquire");
 }
 
-Task<Result<>> OwnershipGroup::detach_disks(bool is_vm_stopped) {
+Task<Result<>> OwnershipGroup::detach_disks() {
   StateMachine& machine = holder_->get_machine();
   const GroupLogs& logs = holder_->get_logs();
   if (!machine.is_in<Unowned>()) {
-    CO_RETURN_IF_ERROR(co_await holder_->drain_logs("detach"));
-    const auto detached =
-        logs.get_ownership_log().append_metadata(machine.start_detach(is_vm_stopped).SerializeAsString());
-    CO_RETURN_IF_ERROR(co_await detached.wait());
+    Result<> detached;
+    // The reacquisition after a failed takeover interrupts an attempt.
+    do {
+      detached = co_await commit_detachment(*holder_);
+    } while (!detached && machine.is_in<Reacquiring, Recommitting, Owned>());
+    CO_RETURN_IF_ERROR(detached);
+    final_positions_ = logs.list_committed_positions();
   }
   const ScopeExit end_detached(
       [&machine] { machine.end_ownership({Ended::kClosed, "the group was detached"}); });

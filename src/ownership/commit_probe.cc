@@ -49,13 +49,6 @@ bool CommitProbe::is_commit_latency_recent(TimePoint time) const {
   });
 }
 
-bool CommitProbe::check_quorum_health() {
-  return std::ranges::all_of(holder_.get_logs().get_owned_logs(), [](ReplicatedLog* log) {
-    return log->get_replicas().has_quorum([](const replication::RemoteReplica& replica) {
-      replica.shard->check_health();
-      return replica.shard->is_responsive();
-    });
-  });
-}
+bool CommitProbe::check_quorum_health() { return holder_.get_logs().check_quorum_health(); }
 
 }  // namespace handoff::ownership

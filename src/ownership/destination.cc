@@ -29,6 +29,23 @@ Result<std::vector<wire::Position>> decode_final_positions(const wire::Release& 
   return positions;
 }
 
+void adopt_witnesses(const wire::Release& release, replication::PoolContext& context) {
+  for (const wire::ServerWitness& witness : release.witnesses()) {
+    if (const auto shard = context.shards.find({ServerId(witness.server_id()), witness.shard_index()});
+        shard != context.shards.end()) {
+      shard->second->raise_witness(witness.durable_counter(), StartId(witness.start_id()));
+    }
+  }
+}
+
+// The release has reserved the epoch, so its records need not wait for a reacquisition above the minimum
+// epoch of a forced recovery, which would extend the pause.
+void exempt_handoff_records(ReplicatedLog& log) {
+  if (replication::LogLeader* leader = log.find_leader()) {
+    leader->exempt_appended_records();
+  }
+}
+
 }  // namespace
 
 Task<Result<>> Destination::check_fitness() {
@@ -48,6 +65,7 @@ Task<Result<>> Destination::resume_released(wire::Release release) {
   const auto logs = holder_.get_logs().get_owned_logs();
   CO_ASSIGN_OR_RETURN(const auto final_positions, decode_final_positions(release, logs));
   CO_ASSIGN_OR_RETURN(const wire::OwnershipRecord record, machine.start_resume(release));
+  adopt_witnesses(release, holder_.get_context());
   std::vector<Future<Result<>>> starts;
   for (size_t index = 0; index < logs.size(); ++index) {
     const wire::Position position = final_positions[index];
@@ -55,9 +73,12 @@ Task<Result<>> Destination::resume_released(wire::Release release) {
     logs[index]->get_replicas().raise_read_floor(position);
     starts.push_back(logs[index]->start_epoch(Epoch(record.epoch()), replication::LogTail{position, {}},
                                               std::move(metadata)));
+    exempt_handoff_records(*logs[index]);
   }
   if ((!is_guard_enabled("resumed_record") || co_await starts.front().wait()) && machine.is_in<Resuming>()) {
-    machine.start_serving();
+    // A source in doubt needs this to report the handoff as completed.
+    logs.front()->find_leader()->announce_commit();
+    holder_.start_serving();
   }
   // If an abandoned promise blocks the record, the OWNED record of the reacquisition replaces it.
   co_await holder_.get_reacquisition().wait_until_finished();
@@ -90,7 +111,9 @@ Task<Result<>> Destination::abort_acquisition() {
   ReplicatedLog& log = holder_.get_logs().get_ownership_log();
   const replication::WindowRecord* resumed = log.find_leader()->find_last_uncommitted_record();
   if (resumed == nullptr || co_await resumed->completion.wait()) {
-    std::ignore = co_await log.append_metadata(record).wait();
+    const auto surrendered = log.append_metadata(record);
+    exempt_handoff_records(log);
+    std::ignore = co_await surrendered.wait();
   }
   co_return {};
 }

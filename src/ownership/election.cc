@@ -48,24 +48,10 @@ Task<Result<>> check_mode(replication::ReplicaSet& replicas, const QuorumRespons
 
 Result<> check_owner_epoch(const QuorumResponse& poll, Epoch max_owner_epoch) {
   if (poll.has_quorum([&](const Vote& vote) { return vote.state.last().epoch() > max_owner_epoch; })) {
-<<<<<<< released
-    const wire::OwnershipRecord record = decode_ownership_record(*poll.find_most_advanced());
+    const wire::OwnershipRecord record = decode_ownership_record(poll.find_most_advanced()->state);
     return make_error(ErrorCode::kFailedPrecondition,
                       "host {} acquired the disk after this request was made: epoch={} max_owner_epoch={}",
                       record.host_name(), record.epoch(), max_owner_epoch);
-||||||| 3101ec1
-    const wire::OwnershipRecord record = decode_ownership_record(*poll.find_most_advanced());
-    return make_error(
-        ErrorCode::kFailedPrecondition,
-        "host {} acquired the disk after the takeover was requested: epoch={} max_owner_epoch={}",
-        record.host_name(), record.epoch(), max_owner_epoch);
-=======
-    const wire::OwnershipRecord record = decode_ownership_record(poll.find_most_advanced()->state);
-    return make_error(
-        ErrorCode::kFailedPrecondition,
-        "host {} acquired the disk after the takeover was requested: epoch={} max_owner_epoch={}",
-        record.host_name(), record.epoch(), max_owner_epoch);
->>>>>>> f59c5a9
   }
   return {};
 }
@@ -92,16 +78,19 @@ bool has_outdated_end(const QuorumResponse& poll) {
          poll.get_max_promised_epoch() > poll.evidence.end.epoch;
 }
 
+enum class ProbeStage { kBeforeFence, kAfterFence };
+
 struct ElectionProbe {
   std::vector<QuorumResponse> polls;
   bool can_start_data_logs = false;
 };
 
 // The ownership record of a forced takeover ends the owner even if the epoch then starts on no data log, so
-// this repeats the probes until all can start it or the owner's lease has ended. If has_fenced, the caller's
+// this repeats the probes until all can start it or the owner's lease has ended. In kAfterFence, the caller's
 // own fence has ended that lease, so its end does not show that the owner has failed.
 Task<Result<ElectionProbe>> probe_for_election(std::span<ReplicatedLog* const> logs, wire::OpenMode mode,
-                                               bool has_fenced) {
+                                               ProbeStage stage) {
+  const bool has_fenced = stage == ProbeStage::kAfterFence;
   const TimePoint deadline = get_time() + (has_fenced ? kFencedDataLogTimeout : kDataLogTimeout);
   std::vector<QuorumResponse> first_polls;
   while (true) {
@@ -162,40 +151,29 @@ bool is_election_in_progress(const QuorumResponse& poll, Epoch observed_epoch) {
          std::max(observed_epoch, Epoch(poll.find_most_advanced()->state.last().epoch()));
 }
 
+// A fence with another epoch would need another sync, which may take as long as the one that timed out.
+Task<Result<replication::Recovery>> repeat_fence(replication::ReplicaSet& replicas, Fence fence,
+                                                 const std::function<Result<>()>& check_request) {
+  for (int repetition_count = 0;; ++repetition_count) {
+    CO_RETURN_IF_ERROR(check_request ? check_request() : Result<>());
+    replication::Recovery recovery = co_await recover_ownership_log(replicas, fence);
+    if (repetition_count == kMaxFenceRepetitionCount || recovery.tail || recovery.poll.is_deleted ||
+        recovery.poll.has_quorum()) {
+      co_return std::move(recovery);
+    }
+  }
+}
+
 }  // namespace
 
-<<<<<<< released
-uint64_t get_min_epoch(std::span<ReplicatedLog* const> logs) {
-  uint64_t min_epoch = 0;
+Epoch get_min_epoch(std::span<ReplicatedLog* const> logs) {
+  Epoch min_epoch;
   for (ReplicatedLog* log : logs) {
-    min_epoch = std::max(min_epoch, wire::get_min_epoch(log->get_replicas().get_membership()));
+    min_epoch = std::max(min_epoch, Epoch(wire::get_min_epoch(log->get_replicas().get_membership())));
   }
   return min_epoch;
 }
 
-wire::OwnershipRecord decode_ownership_record(const Vote& vote) {
-  wire::OwnershipRecord record;
-  if (!record.ParseFromString(vote.state.metadata())) {
-    record.Clear();
-    record.set_state(wire::OWNERSHIP_STATE_OWNED);
-  }
-  record.set_epoch(vote.state.last().epoch());
-  return record;
-}
-
-||||||| 3101ec1
-wire::OwnershipRecord decode_ownership_record(const Vote& vote) {
-  wire::OwnershipRecord record;
-  if (!record.ParseFromString(vote.state.metadata())) {
-    record.Clear();
-    record.set_state(wire::OWNERSHIP_STATE_OWNED);
-  }
-  record.set_epoch(vote.state.last().epoch());
-  return record;
-}
-
-=======
->>>>>>> f59c5a9
 Task<Result<std::vector<QuorumResponse>>> probe_logs(std::span<ReplicatedLog* const> logs,
                                                      Duration straggler_timeout) {
   std::vector<Task<Result<QuorumResponse>>> probes;
@@ -216,7 +194,7 @@ Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::
   Failure failure = make_error(ErrorCode::kFailedPrecondition,
                                "another host is acquiring the disk: log_id={}", replicas.get_log_id());
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
-    const auto probes = co_await probe_for_election(logs, mode, /*has_fenced=*/false);
+    const auto probes = co_await probe_for_election(logs, mode, ProbeStage::kBeforeFence);
     // A replica answers no probe until the previous attempt's fence is durable, which a busy device delays.
     if (!probes && attempt_count > 0 && is_transient(probes.error())) {
       failure = Failure(probes.error());
@@ -231,33 +209,14 @@ Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::
     observed_epoch = std::ranges::max_element(polls, {}, &QuorumResponse::get_max_promised_epoch)
                          ->get_max_promised_epoch();
     if (!should_yield) {
-      CO_RETURN_IF_ERROR(check_request ? check_request() : Result<>());
       Fence fence = make_election_fence(observed_epoch, get_min_epoch(logs));
       // Only a forced takeover may displace a competitor that has become the owner since the probe.
-<<<<<<< released
       fence.max_record_epoch =
           mode == wire::OPEN_MODE_TAKEOVER
               ? max_owner_epoch
-              : std::min(max_owner_epoch, polls.front().find_most_advanced()->state.last().epoch());
-      Recovery recovery = co_await recover_ownership_log(replicas, fence);
-      // A fence with another epoch would need another sync, which may take as long as the one that timed out.
-      for (int count = 0; count < kMaxFenceRepetitionCount && !recovery.tail && !recovery.poll.is_deleted &&
-                          !recovery.poll.has_quorum();
-           ++count) {
-        CO_RETURN_IF_ERROR(check_request ? check_request() : Result<>());
-        recovery = co_await recover_ownership_log(replicas, fence);
-      }
-||||||| 3101ec1
-      fence.max_record_epoch = mode == wire::OPEN_MODE_TAKEOVER
-                                   ? max_owner_epoch
-                                   : polls.front().find_most_advanced()->state.last().epoch();
-      Recovery recovery = co_await recover_log(replicas, fence);
-=======
-      fence.max_record_epoch = mode == wire::OPEN_MODE_TAKEOVER
-                                   ? max_owner_epoch
-                                   : Epoch(polls.front().find_most_advanced()->state.last().epoch());
-      replication::Recovery recovery = co_await recover_log(replicas, fence);
->>>>>>> f59c5a9
+              : std::min(max_owner_epoch, Epoch(polls.front().find_most_advanced()->state.last().epoch()));
+      CO_ASSIGN_OR_RETURN(replication::Recovery recovery,
+                          co_await repeat_fence(replicas, fence, check_request));
       if (recovery.tail) {
         const Duration lease_wait = get_lease_wait(recovery.poll);
         const TimePoint lease_end_time = get_time() + lease_wait;
@@ -265,7 +224,7 @@ Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::
         if (mode == wire::OPEN_MODE_TAKEOVER && lease_wait > 0s && probes->can_start_data_logs) {
           // The probes' wait for a silent server overlaps the end of the lease.
           co_await sleep_until(lease_end_time - kElectionStragglerTimeout);
-          CO_RETURN_IF_ERROR(co_await probe_for_election(logs, mode, /*has_fenced=*/true));
+          CO_RETURN_IF_ERROR(co_await probe_for_election(logs, mode, ProbeStage::kAfterFence));
         }
         co_await sleep_until(lease_end_time);
         CO_RETURN_IF_ERROR(check_request ? check_request() : Result<>());

@@ -5,6 +5,14 @@
 #include "ownership/ownership_group.h"
 
 namespace handoff::ownership {
+namespace {
+
+void erase_quorum_evidence(wire::LogLayout& log) {
+  log.clear_known_end();
+  log.clear_declared_lost_server_ids();
+}
+
+}  // namespace
 
 GroupLogs::GroupLogs(replication::StoragePool& pool, wire::GroupLayout layout,
                      const replication::LogObserver& observer)
@@ -16,6 +24,11 @@ GroupLogs::GroupLogs(replication::StoragePool& pool, wire::GroupLayout layout,
     for (const auto& log : disks_.back()->get_logs()) {
       owned_logs_.push_back(log.get());
     }
+  }
+  // get_layout passes the layout on to later acquisitions.
+  erase_quorum_evidence(*layout_.mutable_ownership_log());
+  for (wire::DiskLayout& disk : *layout_.mutable_disks()) {
+    std::ranges::for_each(*disk.mutable_overlay()->mutable_logs(), erase_quorum_evidence);
   }
 }
 
@@ -80,6 +93,31 @@ void GroupLogs::enable_appends() const {
   for (const auto& disk : disks_) {
     disk->enable_appends();
   }
+}
+
+void GroupLogs::set_read_floors_as_ends(bool are_ends) const {
+  for (ReplicatedLog* log : owned_logs_) {
+    log->get_replicas().set_read_floor_as_end(are_ends);
+  }
+}
+
+FinalPositions GroupLogs::list_committed_positions() const {
+  FinalPositions positions;
+  for (ReplicatedLog* log : owned_logs_) {
+    wire::FinalPosition& entry = *positions.Add();
+    entry.set_log_id(log->get_replicas().get_log_id());
+    *entry.mutable_position() = wire::encode_position(log->get_replicas().get_read_floor());
+  }
+  return positions;
+}
+
+bool GroupLogs::check_quorum_health() const {
+  return std::ranges::all_of(owned_logs_, [](ReplicatedLog* log) {
+    return log->get_replicas().has_quorum([](const replication::RemoteReplica& replica) {
+      replica.shard->check_health();
+      return replica.shard->is_responsive();
+    });
+  });
 }
 
 const replication::WindowRecord* GroupLogs::find_uncommitted_record() const {

@@ -4,6 +4,18 @@
 #include "ownership/election.h"
 
 namespace handoff::ownership {
+namespace {
+
+// Reads need only a known end of the log, and a full server may never accept the epoch start.
+Task<Result<>> continue_data_log(ReplicatedLog& log, Epoch epoch) {
+  CO_ASSIGN_OR_RETURN(const Future<Result<>> start, co_await log.continue_at_epoch(epoch));
+  if (log.get_replicas().get_read_floor().sequence == 0) {
+    co_return co_await start.wait();
+  }
+  co_return {};
+}
+
+}  // namespace
 
 Holder::Holder(replication::StoragePool& pool, wire::GroupLayout layout)
     : context_(pool.get_context()),
@@ -28,13 +40,12 @@ void Holder::handle_transition() {
   if (has_claim_) {
     claimed_ids.insert(logs_.get_group_id());
   }
-  if (machine_.is_in<Owned>()) {
-    logs_.enable_appends();
-  }
   changed_.notify_all();
   if (const auto* end = machine_.find_state<Ended>()) {
     const Error error = machine_.make_end_error();
     reacquisition_.cancel_tasks();
+    data_log_monitor_.cancel_tasks();
+    replica_confirmation_.cancel_tasks();
     for (ReplicatedLog* log : logs_.get_owned_logs()) {
       log->close(error);
     }
@@ -49,10 +60,34 @@ void Holder::handle_lease_renewal() {
     lease_observer_(logs_.get_ownership_log().find_leader()->get_lease_end_time());
   }
   changed_.notify_all();
+  data_log_monitor_.schedule_check();
+}
+
+void Holder::start_serving() {
+  logs_.set_read_floors_as_ends(true);
+  logs_.enable_appends();
+  machine_.start_serving();
+  set_pinned(machine_.is_pinned());
+}
+
+void Holder::set_pinned(bool is_pinned) {
+  if (const auto record = machine_.set_pinned(is_pinned)) {
+    std::ignore = logs_.get_ownership_log().append_metadata(record->SerializeAsString());
+  }
+}
+
+void Holder::request_lease_confirmation(uint64_t sequence) {
+  if (replication::LogLeader* leader = logs_.get_ownership_log().find_leader()) {
+    leader->request_lease_confirmation(sequence, changed_);
+  }
 }
 
 Task<Result<>> Holder::connect_logs() {
   logs_.open_connections();
+  // Reads without ownership may be stale, and a release names the ends.
+  if (machine_.is_in<Unowned>()) {
+    logs_.set_read_floors_as_ends(true);
+  }
   const auto logs = logs_.get_owned_logs();
   CO_ASSIGN_OR_RETURN(const auto polls, co_await probe_logs(logs));
   if (machine_.is_in<Unowned>()) {
@@ -73,16 +108,16 @@ Task<Result<>> Holder::start_recovered_epoch(Epoch epoch, replication::LogTail o
   CO_RETURN_IF_ERROR(co_await owned.wait());
   std::vector<Task<Result<>>> starts;
   for (ReplicatedLog* log : logs_.get_data_logs()) {
-    starts.push_back(log->find_leader() ? log->start_epoch(epoch, std::nullopt).wait()
+    starts.push_back(log->find_leader() ? continue_data_log(*log, epoch)
                                         : log->recover_and_start_epoch(epoch, straggler_timeout,
                                                                        logs_.find_disk_of_first_log(*log)));
   }
   CO_RETURN_IF_ERROR(co_await run_all(std::move(starts)));
-  co_return machine_.check_state<Acquiring>("acquire");
+  co_return machine_.check_state<Acquiring, Recommitting>("acquire");
 }
 
 Task<Result<>> Holder::drain_logs(std::string_view operation) {
-  // A quorum that an aborting source has fenced needs a reacquisition, which the later states do not start.
+  // A quorum that another holder has fenced needs a reacquisition first.
   while (machine_.is_in<Owned>() && !logs_.get_ownership_log().find_leader()->has_accepting_quorum()) {
     co_await changed_.wait();
   }

@@ -38,6 +38,8 @@ class Holder {
   void start_serving();
   // See OwnershipGroup.
   void set_pinned(bool is_pinned);
+  // Sends the heartbeats for LogLeader::is_lease_confirmed. Their answers end wait_for_change.
+  void request_lease_confirmation(uint64_t sequence);
   // Stops serving. On success every record has committed, and later data records are deferred.
   Task<Result<>> drain_logs(std::string_view operation);
 

@@ -4,6 +4,12 @@
 #include "ownership/holder.h"
 
 namespace handoff::ownership {
+namespace {
+
+// A reacquisition on healthy storage takes milliseconds.
+constexpr Duration kReacquisitionStallDuration = 5s;
+
+}  // namespace
 
 OwnershipGroup::OwnershipGroup(replication::StoragePool& pool, wire::GroupLayout layout)
     : holder_(std::make_unique<Holder>(pool, std::move(layout))),
@@ -29,17 +35,50 @@ std::vector<wire::Position> OwnershipGroup::get_committed_positions(size_t disk_
   return holder_->get_logs().get_disk(disk_index).get_committed_positions();
 }
 
+FinalPositions OwnershipGroup::list_committed_positions() const {
+  return holder_->get_logs().list_committed_positions();
+}
+
+wire::LogCheckpoints OwnershipGroup::list_checkpoints() const {
+  wire::LogCheckpoints checkpoints;
+  for (const ReplicatedLog* log : holder_->get_logs().get_data_logs()) {
+    *checkpoints.add_logs() = log->get_checkpoint(get_epoch());
+  }
+  return checkpoints;
+}
+
+Result<wire::LogEnd> OwnershipGroup::read_log_end(const wire::LogLayout& log) {
+  RETURN_IF_ERROR(holder_->get_machine().check_state<Owned>("read the end of"));
+  for (ReplicatedLog* candidate : holder_->get_logs().get_owned_logs()) {
+    if (replication::ReplicaSet& replicas = candidate->get_replicas();
+        replicas.get_log_id() == log.log_id()) {
+      replicas.update_layout(log);
+      wire::LogEnd end;
+      *end.mutable_committed() = wire::encode_position(replicas.get_read_floor());
+      end.set_epoch(get_epoch());
+      return end;
+    }
+  }
+  return make_error(ErrorCode::kNotFound, "the group has no such log: group_id={} log_id={}",
+                    holder_->get_logs().get_group_id(), log.log_id());
+}
+
 Task<Result<>> OwnershipGroup::connect_logs() { return holder_->connect_logs(); }
 
-void OwnershipGroup::set_pinned(bool is_pinned) {
-  if (const auto record = holder_->get_machine().set_pinned(is_pinned)) {
-    std::ignore = holder_->get_logs().get_ownership_log().append_metadata(record->SerializeAsString());
+void OwnershipGroup::raise_epoch(Epoch min_epoch) {
+  if (get_epoch() < min_epoch) {
+    holder_->get_reacquisition().start_if_healthy("to withdraw an unanswered open", min_epoch);
   }
 }
+
+void OwnershipGroup::set_pinned(bool is_pinned) { holder_->set_pinned(is_pinned); }
 
 bool OwnershipGroup::is_pinned() const { return holder_->get_machine().is_pinned(); }
 
 bool OwnershipGroup::can_serve() const {
+  if (const Interruption* interruption = holder_->get_machine().find_interruption()) {
+    return get_time() < interruption->retained_lease_end_time;
+  }
   return holder_->get_machine().is_in<Owned>() &&
          (holder_->get_logs().get_ownership_log().find_leader()->has_lease() ||
           !is_guard_enabled("lease_check"));
@@ -59,14 +98,52 @@ Task<Result<>> OwnershipGroup::wait_until_serving() {
   co_return {};
 }
 
+std::optional<uint64_t> OwnershipGroup::start_lease_confirmation() {
+  const replication::PoolContext& context = holder_->get_context();
+  if (context.platform == wire::PLATFORM_PHYSICAL) {
+    return std::nullopt;
+  }
+  const uint64_t sequence = context.heartbeats.get_next_sequence();
+  holder_->request_lease_confirmation(sequence);
+  return sequence;
+}
+
+bool OwnershipGroup::is_lease_confirmed(uint64_t sequence) const {
+  const replication::LogLeader* leader = holder_->get_logs().get_ownership_log().find_leader();
+  return can_serve() && leader != nullptr && leader->is_lease_confirmed(sequence);
+}
+
+Task<Result<>> OwnershipGroup::wait_for_lease_confirmation(uint64_t sequence) {
+  while (!is_lease_confirmed(sequence)) {
+    if (holder_->get_machine().is_in<Ended>()) {
+      co_return Failure(holder_->get_machine().make_end_error());
+    }
+    holder_->request_lease_confirmation(sequence);
+    co_await holder_->wait_for_change();
+  }
+  co_return {};
+}
+
 Task<Error> OwnershipGroup::wait_until_lost() { return holder_->wait_until_lost(); }
 
 IoStall OwnershipGroup::describe_io_stall() const {
-  IoStall stall = holder_->get_logs().describe_missing_quorum();
-  if (stall.reason.empty() && holder_->get_machine().is_in<Owned>() && !can_serve()) {
-    stall.reason = "its host has no storage lease";
+  if (IoStall stall = holder_->get_logs().describe_missing_quorum(); !stall.reason.empty()) {
+    return stall;
   }
-  return stall;
+  const StateMachine& machine = holder_->get_machine();
+  if (const Interruption* interruption = machine.find_interruption();
+      interruption != nullptr && get_time() >= interruption->start_time + kReacquisitionStallDuration) {
+    return {.reason = "its host has not yet reacquired the disks"};
+  }
+  return {.reason = machine.is_in<Owned>() && !can_serve() ? "its host has no storage lease" : ""};
+}
+
+std::optional<uint64_t> OwnershipGroup::get_membership_sum_to_confirm() const {
+  return holder_->get_replica_confirmation().get_membership_sum_to_confirm();
+}
+
+void OwnershipGroup::record_controller_confirmation(TimePoint report_time) {
+  holder_->get_replica_confirmation().record_controller_confirmation(report_time);
 }
 
 }  // namespace handoff::ownership

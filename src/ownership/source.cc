@@ -5,6 +5,21 @@
 #include "ownership/holder.h"
 
 namespace handoff::ownership {
+namespace {
+
+void add_witnesses(wire::Release& release, std::span<ReplicatedLog* const> logs) {
+  std::set<storage_client::ShardClient::Key> shard_keys;
+  for (ReplicatedLog* log : logs) {
+    for (const auto& replica : log->get_replicas().get_replicas()) {
+      if (const storage_client::ShardClient& shard = *replica->shard;
+          shard_keys.insert(shard.get_key()).second) {
+        (*release.add_witnesses() = shard.get_witness()).set_shard_index(shard.get_key().second);
+      }
+    }
+  }
+}
+
+}  // namespace
 
 Task<Result<wire::Release>> Source::release_ownership(MigrationId migration_id,
                                                       std::string destination_host) {
@@ -18,17 +33,26 @@ Task<Result<wire::Release>> Source::release_ownership(MigrationId migration_id,
     // The destination continues each log from this position, so any later record would be lost.
     HANDOFF_CHECK(log->get_replicas().get_read_floor().sequence == log->find_leader()->get_last_sequence(),
                   "the release omits a record: log_id={}", log->get_replicas().get_log_id());
-    wire::FinalPosition& entry = *release.add_final_positions();
-    entry.set_log_id(log->get_replicas().get_log_id());
-    *entry.mutable_position() = wire::encode_position(log->get_replicas().get_read_floor());
   }
+  *release.mutable_final_positions() = holder_.get_logs().list_committed_positions();
+  add_witnesses(release, holder_.get_logs().get_owned_logs());
   co_return std::move(release);
 }
 
 Task<Result<>> Source::abort_release() {
+  TimePoint lease_end_time = TimePoint::min();
+  if (holder_.get_machine().is_in<Released>()) {
+    holder_.get_logs().set_read_floors_as_ends(true);
+    lease_end_time = holder_.get_logs().get_ownership_log().find_leader()->get_lease_end_time();
+  }
+  holder_.get_machine().record_handoff_abort(lease_end_time);
+  co_return co_await reacquire_released();
+}
+
+Task<Result<>> Source::reacquire_released() {
   StateMachine& machine = holder_.get_machine();
   if (machine.is_in<Draining>()) {
-    machine.start_serving();
+    holder_.start_serving();
   } else if (machine.is_in<Released, Detaching>()) {
     // The destination may have started its epoch on any data log, so each needs recovery.
     for (ReplicatedLog* log : holder_.get_logs().get_data_logs()) {
@@ -44,29 +68,33 @@ Task<Result<>> Source::abort_release() {
 
 Task<InDoubtOutcome> Source::resolve_in_doubt() {
   const StateMachine& machine = holder_.get_machine();
-  const VotePredicate is_destination_gone = [&](const Vote& vote) {
-    return machine.is_destination_gone(vote.state);
+  Reacquisition& reacquisition = holder_.get_reacquisition();
+  replication::ReplicaSet& replicas = holder_.get_logs().get_ownership_log().get_replicas();
+  const VotePredicate is_lease_expired = [&](const Vote& vote) {
+    return machine.is_destination_lease_expired(vote.state);
   };
-  const VotePredicate is_unconfirmed = [&](const Vote& vote) {
-    return machine.is_unconfirmed_resume(vote.state);
-  };
+  const VotePredicate is_unconfirmed = std::bind_front(&Reacquisition::is_unconfirmed_record, &reacquisition);
   // A record that decides the outcome must not wait for a replica that is frozen.
-  const VotePredicate is_decisive = std::not_fn(is_unconfirmed);
+  const VotePredicate is_decisive = [&](const Vote& vote) {
+    return !is_unconfirmed(vote) && (is_lease_expired(vote) || decode_ownership_record(vote.state).state() !=
+                                                                   wire::OWNERSHIP_STATE_PREPARED);
+  };
+  // The destination's record may have committed on a replica that has since been reverted.
+  replicas.set_read_floor_as_end(false);
   Backoff backoff(2ms, 50ms);
   while (machine.is_in<Released>()) {
-    QuorumResponse poll =
-        co_await probe_replicas(holder_.get_logs().get_ownership_log().get_replicas(), is_decisive);
-    // RESUMED on a minority decides only once the destination is gone, and only if no quorum lacks it.
-    if (poll.has_quorum(is_decisive) ||
-        !(poll.has_quorum(is_unconfirmed) || poll.has_quorum(is_destination_gone))) {
+    QuorumResponse poll = co_await probe_replicas(replicas, is_decisive);
+    // A live destination announces the commit of its RESUMED record.
+    const bool has_lease_expired = poll.has_quorum(is_lease_expired);
+    if (!has_lease_expired) {
       std::erase_if(poll.votes, is_unconfirmed);
     }
-    if (holder_.get_reacquisition().end_if_displaced(poll) || poll.has_quorum(is_destination_gone)) {
+    if (reacquisition.end_if_displaced(poll) || has_lease_expired) {
       break;
     }
     co_await backoff.wait_for_retry();
   }
-  if (co_await abort_release()) {
+  if (co_await reacquire_released()) {
     co_return InDoubtOutcome::kReacquired;
   }
   const auto* end = machine.find_state<Ended>();

@@ -9,11 +9,16 @@ namespace handoff::ownership {
 namespace {
 
 std::string_view get_state_name(const State& state) {
-  constexpr std::array kNames{"unowned",  "electing",     "restarting", "acquiring",   "resuming",
-                              "owned",    "draining",     "released",   "reacquiring", "detaching",
-                              "detached", "surrendering", "ended"};
+  constexpr std::array kNames{"unowned",   "electing", "restarting",   "acquiring",   "resuming",
+                              "owned",     "draining", "released",     "reacquiring", "recommitting",
+                              "detaching", "detached", "surrendering", "ended"};
   static_assert(kNames.size() == std::variant_size_v<State>);
   return kNames[state.index()];
+}
+
+Ended make_takeover_loss(const std::string& host_name, Epoch epoch) {
+  return {Ended::kLost, fmt::format("{} took over at epoch {}",
+                                    host_name.empty() ? "another host" : "host " + host_name, epoch)};
 }
 
 }  // namespace
@@ -26,11 +31,6 @@ wire::OwnershipRecord decode_ownership_record(const wire::ReplicaState& replica)
   }
   record.set_epoch(replica.last().epoch());
   return record;
-}
-
-Ended make_takeover_loss(const std::string& host_name, Epoch epoch) {
-  return {Ended::kLost, fmt::format("{} took over at epoch {}",
-                                    host_name.empty() ? "another host" : "host " + host_name, epoch)};
 }
 
 template <typename... PreviousStates>
@@ -46,6 +46,8 @@ void StateMachine::record_probed_epoch(Epoch epoch) { transition_from<Unowned>(U
 
 void StateMachine::start_election() { transition_from<Unowned>(Electing{}); }
 
+void StateMachine::repeat_election() { transition_from<Acquiring>(Electing{}); }
+
 void StateMachine::start_restart(Epoch last_epoch) {
   epoch_ = last_epoch;
   transition_from<Unowned>(Restarting{});
@@ -55,7 +57,13 @@ wire::OwnershipRecord StateMachine::start_recovered_epoch(Epoch epoch) {
   HANDOFF_CHECK(epoch > epoch_, "the epoch did not increase: group_id={} epoch={} previous_epoch={}",
                 group_id_, epoch, epoch_);
   epoch_ = epoch;
-  transition_from<Electing, Reacquiring>(Acquiring{});
+  if (const auto* reacquiring = find_state<Reacquiring>()) {
+    HANDOFF_CHECK(!is_outgoing_handoff_undecided(), "the handoff is undecided: group_id={} epoch={}",
+                  group_id_, epoch_);
+    transition_from<Reacquiring>(Recommitting{reacquiring->interruption});
+  } else {
+    transition_from<Electing>(Acquiring{});
+  }
   return create_record(wire::OWNERSHIP_STATE_OWNED);
 }
 
@@ -79,7 +87,7 @@ Result<wire::OwnershipRecord> StateMachine::start_resume(const wire::Release& re
   return create_record(wire::OWNERSHIP_STATE_RESUMED);
 }
 
-void StateMachine::start_serving() { transition_from<Acquiring, Resuming, Draining>(Owned{}); }
+void StateMachine::start_serving() { transition_from<Acquiring, Recommitting, Resuming, Draining>(Owned{}); }
 
 void StateMachine::start_drain() { transition_from<Owned>(Draining{}); }
 
@@ -88,23 +96,48 @@ void StateMachine::record_release(MigrationId migration_id) {
   transition_from<Draining, Detaching>(Released{{.migration_id = migration_id}});
 }
 
-void StateMachine::start_reacquisition() {
-  transition_from<Restarting, Resuming, Owned, Released, Detaching>(Reacquiring{find_outgoing_handoff()});
+void StateMachine::start_reacquisition(TimePoint now) {
+  Reacquiring next{.interruption = {.start_time = now, .is_resuming = is_in<Resuming>()}};
+  if (const auto* recommitting = find_state<Recommitting>()) {
+    next.interruption = recommitting->interruption;
+  } else if (const auto* released = find_state<Released>()) {
+    next.interruption.retained_lease_end_time = released->handoff.retained_lease_end_time;
+    next.handoff = released->handoff;
+  }
+  transition_from<Restarting, Resuming, Owned, Draining, Released, Recommitting, Detaching>(std::move(next));
 }
 
-wire::OwnershipRecord StateMachine::start_detach(bool is_vm_stopped) {
+wire::OwnershipRecord StateMachine::start_detach(FinalPositions data_positions) {
   transition_from<Draining, Detaching>(Detaching{});
   wire::OwnershipRecord record = create_record(wire::OWNERSHIP_STATE_DETACHED);
-  record.set_is_vm_stopped(is_vm_stopped);
+  *record.mutable_final_positions() = std::move(data_positions);
   return record;
 }
 
 void StateMachine::finish_detach() { transition_from<Detaching>(Detached{}); }
 
 void StateMachine::record_commit_revocation() {
-  OutgoingHandoff handoff = find_outgoing_handoff().value_or(OutgoingHandoff());
-  handoff.is_commit_revoked = true;
-  transition_from<Released>(Released{handoff});
+  HANDOFF_CHECK(is_in<Released>(), "a commit was revoked too late: state={} group_id={} epoch={}",
+                get_state_name(state_), group_id_, epoch_);
+  find_mutable_handoff()->status = OutgoingHandoff::kRevoked;
+}
+
+void StateMachine::record_handoff_abort(TimePoint lease_end_time) {
+  if (is_outgoing_handoff_undecided()) {
+    find_mutable_handoff()->status = OutgoingHandoff::kAborted;
+  }
+  if (is_in<Released>()) {
+    find_mutable_handoff()->retained_lease_end_time = lease_end_time;
+  }
+}
+
+void StateMachine::record_fenced_replica(const wire::ReplicaState& replica, ServerId server_id) {
+  HANDOFF_CHECK(is_in<Reacquiring>(), "a fence needs a reacquisition: state={} group_id={} epoch={}",
+                get_state_name(state_), group_id_, epoch_);
+  if (OutgoingHandoff* handoff = find_mutable_handoff();
+      handoff != nullptr && get_displacement(replica, server_id) == Displacement::kNone) {
+    handoff->fenced_replicas.emplace(replica.membership().number(), server_id);
+  }
 }
 
 wire::OwnershipRecord StateMachine::start_acquisition_abort() {
@@ -119,50 +152,65 @@ void StateMachine::end_ownership(Ended end) {
   }
 }
 
-std::optional<Ended> StateMachine::find_displacement(const wire::OwnershipRecord& record) const {
-  if (record.epoch() <= epoch_ || !is_guard_enabled("reacquisition_check")) {
-    return std::nullopt;
+Displacement StateMachine::get_displacement(const wire::ReplicaState& replica, ServerId server_id) const {
+  if (replica.last().epoch() <= epoch_ || !is_guard_enabled("reacquisition_check")) {
+    return Displacement::kNone;
   }
-  if (const std::optional<OutgoingHandoff> handoff = find_outgoing_handoff()) {
-    if (record.epoch() == epoch_ + kHandoffEpochOffset &&
-        (handoff->is_commit_revoked || record.state() == wire::OWNERSHIP_STATE_SURRENDERED)) {
-      return std::nullopt;
+  const wire::OwnershipState record_state = decode_ownership_record(replica).state();
+  const OutgoingHandoff* handoff = find_outgoing_handoff();
+  if (handoff != nullptr && replica.last().epoch() == epoch_ + kHandoffEpochOffset) {
+    if (handoff->status == OutgoingHandoff::kRevoked || record_state == wire::OWNERSHIP_STATE_PREPARED ||
+        record_state == wire::OWNERSHIP_STATE_SURRENDERED) {
+      return Displacement::kNone;
     }
-    // A record at the abort epoch was written by the destination of the next handoff.
-    if (record.epoch() <= epoch_ + kAbortEpochOffset || record.migration_id() == handoff->migration_id) {
-      return Ended{Ended::kHandedOff, "the destination of the handoff has resumed"};
+    if (record_state == wire::OWNERSHIP_STATE_RESUMED &&
+        replica.committed().sequence() < replica.last().sequence()) {
+      // A fenced replica can copy the record from a peer, but cannot acknowledge it to the destination.
+      const bool is_copy = handoff->fenced_replicas.contains({replica.membership().number(), server_id});
+      return is_copy ? Displacement::kNone : Displacement::kUnconfirmed;
     }
   }
-  return make_takeover_loss(record.host_name(), Epoch(record.epoch()));
+  return record_state == wire::OWNERSHIP_STATE_OWNED && replica.committed().epoch() < replica.last().epoch()
+             ? Displacement::kUnconfirmed
+             : Displacement::kConfirmed;
 }
 
-std::optional<Ended> StateMachine::find_displacement(const wire::LogResponse& rejection,
-                                                     bool has_accepting_quorum, Epoch rejecting_epoch) const {
+Ended StateMachine::make_displacement_end(const wire::ReplicaState& replica) const {
+  const wire::OwnershipRecord record = decode_ownership_record(replica);
+  const OutgoingHandoff* handoff = find_outgoing_handoff();
+  // A record at the abort epoch was written by the destination of the next handoff.
+  const bool is_destination = handoff != nullptr && (record.epoch() <= epoch_ + kAbortEpochOffset ||
+                                                     record.migration_id() == handoff->migration_id);
+  if (!is_destination) {
+    return make_takeover_loss(record.host_name(), Epoch(record.epoch()));
+  }
+  if (get_displacement(replica) == Displacement::kUnconfirmed) {
+    return {Ended::kLost, "storage does not show whether the destination of the handoff has resumed"};
+  }
+  return {Ended::kHandedOff, "the destination of the handoff has resumed"};
+}
+
+std::optional<Ended> StateMachine::find_rejection_end(const wire::LogResponse& rejection,
+                                                      RejectingLog log) const {
   if (rejection.status() == wire::LOG_STATUS_DELETED) {
     return Ended{Ended::kLost, "the disk was deleted"};
   }
   if (rejection.status() == wire::LOG_STATUS_BEHIND) {
     return Ended{Ended::kLost, "storage was recovered without some of the flushed writes"};
   }
-  // Only the aborting source of this holder's handoff fences at the next epoch. It stops if it finds RESUMED.
-  const bool is_fenced_by_source =
-      is_in<Owned, Resuming>() && rejecting_epoch == epoch_ - kHandoffEpochOffset + kAbortEpochOffset;
-  // A record of a higher epoch proves that a quorum has promised that epoch.
+  // A holder serves, and touches a data log, only after its ownership record has committed.
   const wire::ReplicaState& replica = rejection.state();
-  if (replica.last().epoch() > epoch_ || (!has_accepting_quorum && !is_fenced_by_source)) {
+  if (log.is_ownership_log && may_have_guest()) {
+    if (get_displacement(replica) == Displacement::kConfirmed) {
+      return make_displacement_end(replica);
+    }
+  } else if (replica.last().epoch() > epoch_ || !log.has_accepting_quorum) {
     return make_takeover_loss(replica.holder().host_name(), Epoch(replica.promised_epoch()));
   }
   return std::nullopt;
 }
 
-bool StateMachine::is_unconfirmed_resume(const wire::ReplicaState& replica) const {
-  return !find_outgoing_handoff().value_or(OutgoingHandoff()).is_commit_revoked &&
-         replica.last().epoch() == epoch_ + kHandoffEpochOffset &&
-         replica.committed().sequence() < replica.last().sequence() &&
-         decode_ownership_record(replica).state() == wire::OWNERSHIP_STATE_RESUMED;
-}
-
-bool StateMachine::is_destination_gone(const wire::ReplicaState& replica) const {
+bool StateMachine::is_destination_lease_expired(const wire::ReplicaState& replica) const {
   const Epoch destination_epoch = epoch_ + kHandoffEpochOffset;
   if (replica.promised_epoch() > destination_epoch) {
     return replica.previous_leases_remaining_ns() == 0;
@@ -203,12 +251,34 @@ wire::OwnershipRecord StateMachine::create_record(wire::OwnershipState record_st
   return record;
 }
 
-std::optional<OutgoingHandoff> StateMachine::find_outgoing_handoff() const {
+const Interruption* StateMachine::find_interruption() const {
+  if (const auto* reacquiring = find_state<Reacquiring>()) {
+    return &reacquiring->interruption;
+  }
+  const auto* recommitting = find_state<Recommitting>();
+  return recommitting == nullptr ? nullptr : &recommitting->interruption;
+}
+
+const OutgoingHandoff* StateMachine::find_outgoing_handoff() const {
   if (const auto* released = find_state<Released>()) {
-    return released->handoff;
+    return &released->handoff;
   }
   const auto* reacquiring = find_state<Reacquiring>();
-  return reacquiring == nullptr ? std::nullopt : reacquiring->aborted_handoff;
+  return reacquiring != nullptr && reacquiring->handoff ? &*reacquiring->handoff : nullptr;
+}
+
+OutgoingHandoff* StateMachine::find_mutable_handoff() {
+  return const_cast<OutgoingHandoff*>(find_outgoing_handoff());
+}
+
+bool StateMachine::is_outgoing_handoff_undecided() const {
+  const OutgoingHandoff* handoff = find_outgoing_handoff();
+  return handoff != nullptr && handoff->status == OutgoingHandoff::kUndecided;
+}
+
+bool StateMachine::is_incoming_handoff_undecided() const {
+  const Interruption* interruption = find_interruption();
+  return is_in<Resuming, Surrendering>() || (interruption != nullptr && interruption->is_resuming);
 }
 
 }  // namespace handoff::ownership
