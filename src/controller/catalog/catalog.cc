@@ -185,7 +185,7 @@ Task<Result<Catalog::OpenOutcome>> Catalog::open_log() {
   }
   // If etcd is from a backup, the nodes know a later end.
   const bool is_end_confirmed = get_time() >= witness_deadline_ && (is_known_to_exist() || !was_log_found_);
-  CO_RETURN_IF_ERROR(co_await log_->open({.max_epoch = cache_.get_marker().max_epoch(),
+  CO_RETURN_IF_ERROR(co_await log_->open({.max_epoch = Epoch(cache_.get_marker().max_epoch()),
                                           .known_end = wire::decode_position(witness_.position()),
                                           .is_end_confirmed = is_end_confirmed}));
   co_return co_await reconcile_cache();
@@ -311,7 +311,7 @@ Task<Result<>> Catalog::commit_to_cache(std::vector<Mutation> mutations) {
   co_return {};
 }
 
-Task<Result<>> Catalog::reserve_epoch(uint64_t epoch) {
+Task<Result<>> Catalog::reserve_epoch(Epoch epoch) {
   stored::CatalogMarker marker = cache_.get_marker();
   marker.set_max_epoch(epoch);
   *marker.mutable_witness() = witness_;

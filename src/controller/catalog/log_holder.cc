@@ -55,7 +55,7 @@ LogHolder::Starts LogHolder::list_starts() const {
   return starts;
 }
 
-void LogHolder::vouch_for_starts(const Starts& starts) {
+void LogHolder::confirm_starts(const Starts& starts) {
   for (const auto& [replica, start_id] : starts) {
     replica->vouched_start_id = start_id;
   }
@@ -64,10 +64,10 @@ void LogHolder::vouch_for_starts(const Starts& starts) {
 Task<Result<std::string>> LogHolder::acquire(Evidence evidence) {
   log_.stop_leading({ErrorCode::kNotOwner, "the catalog's log is being acquired again"});
   for (const auto& replica : replicas_.get_replicas()) {
-    replica->vouched_start_id = 0;
+    replica->vouched_start_id = {};
   }
   replicas_.set_read_floor_as_end(false);
-  // A forced recovery has given up the records that its replicas lack.
+  // A forced recovery has discarded the records that its replicas lack.
   if (evidence.known_end.epoch < wire::get_min_epoch(replicas_.get_membership())) {
     evidence.known_end = {};
   }
@@ -80,18 +80,18 @@ Task<Result<std::string>> LogHolder::acquire(Evidence evidence) {
   // The known end is that of the last transaction with an effect, so it also covers a write that a power loss
   // has torn. Otherwise the vote of such a replica would not count.
   if (!poll.has_quorum() && evidence.is_end_confirmed && has_majority_with_record(poll, evidence.known_end)) {
-    vouch_for_starts(starts);
+    confirm_starts(starts);
   } else if (!poll.has_quorum() || poll.is_deleted) {
     co_return poll.make_quorum_error();
   }
   // A rollback can erase a promise from every voter, and a restore from etcd. Epochs rise more slowly than
   // the wall clock's microseconds.
-  const uint64_t wall_time_us =
-      std::max(0ns, Duration(context_.runtime.get_wall_time().time_since_epoch())) / 1us;
-  replication::Fence fence = replication::make_election_fence(
+  const Epoch wall_time_epoch(std::max(0ns, Duration(context_.runtime.get_wall_time().time_since_epoch())) /
+                              1us);
+  replication::Fence fence = ownership::make_election_fence(
       poll.get_max_promised_epoch(),
-      std::max({evidence.max_epoch, wall_time_us, wire::get_min_epoch(poll.membership)}));
-  fence.straggler_timeout = replication::kElectionStragglerTimeout;
+      std::max({evidence.max_epoch, wall_time_epoch, wire::get_min_epoch(poll.membership)}));
+  fence.straggler_timeout = ownership::kElectionStragglerTimeout;
   CO_RETURN_IF_ERROR(co_await callbacks_.reserve_epoch(fence.epoch));
   replication::Recovery recovery = co_await replication::recover_ownership_log(replicas_, fence);
   CO_ASSIGN_OR_RETURN(replication::LogTail tail, std::move(recovery.tail));
@@ -104,7 +104,7 @@ Task<Result<std::string>> LogHolder::acquire(Evidence evidence) {
                          poll.log_id, last.epoch, last.sequence, evidence.known_end.epoch,
                          evidence.known_end.sequence);
   }
-  vouch_for_starts(starts);
+  confirm_starts(starts);
   CO_RETURN_IF_ERROR(co_await wait_for_commit(log_.start_epoch(fence.epoch, std::move(tail))));
   replicas_.set_read_floor_as_end(true);
   co_return recovery.poll.find_most_advanced()->state.metadata();
@@ -155,8 +155,7 @@ Task<Result<Buffer>> LogHolder::read_data(ByteRange range) {
 
 // A replica that has promised a higher epoch would reject every append, even if the others accept them.
 Result<> LogHolder::check_promises(const Poll& poll) const {
-  const uint64_t required_epoch =
-      std::max(poll.get_max_promised_epoch(), wire::get_min_epoch(poll.membership));
+  const Epoch required_epoch = std::max(poll.get_max_promised_epoch(), wire::get_min_epoch(poll.membership));
   if (required_epoch > get_epoch()) {
     return make_error(ErrorCode::kStaleEpoch, "its log was fenced: log_id={} epoch={} required_epoch={}",
                       poll.log_id, get_epoch(), required_epoch);
@@ -172,7 +171,7 @@ Task<Result<bool>> LogHolder::check_epoch() {
   const Poll poll = co_await replication::probe_replicas(replicas_);
   CO_RETURN_IF_ERROR(check_promises(poll));
   if (poll.has_quorum()) {
-    vouch_for_starts(starts);
+    confirm_starts(starts);
     co_return true;
   }
   if (has_majority_with_record(poll, {})) {

@@ -46,8 +46,8 @@ class LogHolder {
   // Precondition: range.length <= wire::kMaxReadSize.
   Task<Result<Buffer>> read_data(ByteRange range);
 
-  // Probes the replicas and vouches for those that have rebooted. Returns whether a quorum answers. Fails if
-  // the epoch has ended, or if only an acquisition can tell.
+  // Probes the replicas and confirms the starts of those that have rebooted. Returns whether a quorum
+  // answers. Fails if the epoch has ended, or if only an acquisition can tell.
   Task<Result<bool>> check_epoch();
   // Fails unless a quorum answers and still accepts the epoch.
   Task<Result<>> check_quorum();
@@ -56,7 +56,7 @@ class LogHolder {
   using Starts = std::vector<std::pair<std::shared_ptr<replication::Replica>, StartId>>;
 
   Starts list_starts() const;
-  static void vouch_for_starts(const Starts& starts);
+  static void confirm_starts(const Starts& starts);
   Result<> check_promises(const replication::Poll& poll) const;
   Task<Result<>> wait_for_commit(Future<Result<>> completion);
 

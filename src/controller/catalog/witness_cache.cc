@@ -11,13 +11,13 @@ Task<Result<>> WitnessCache::load_witnesses(MetadataStore& store) {
   CO_ASSIGN_OR_RETURN(const std::vector<Entry> entries, co_await read_prefix(store, kKeyPrefix));
   for (const Entry& entry : entries) {
     if (wire::WitnessList list; list.ParseFromString(entry.value) && !list.witnesses().empty()) {
-      witnesses_[list.witnesses(0).server_id()].Swap(&list);
+      witnesses_[ServerId(list.witnesses(0).server_id())].Swap(&list);
     }
   }
   co_return {};
 }
 
-void WitnessCache::copy_witnesses(uint64_t server_id, wire::Witnesses& witnesses) const {
+void WitnessCache::copy_witnesses(ServerId server_id, wire::Witnesses& witnesses) const {
   if (const auto entry = witnesses_.find(server_id); entry != witnesses_.end()) {
     for (const wire::ServerWitness& witness : entry->second.witnesses()) {
       wire::merge_witness(witnesses, witness);
@@ -25,7 +25,7 @@ void WitnessCache::copy_witnesses(uint64_t server_id, wire::Witnesses& witnesses
   }
 }
 
-void WitnessCache::store_witnesses(uint64_t server_id, const wire::Witnesses& witnesses) {
+void WitnessCache::store_witnesses(ServerId server_id, const wire::Witnesses& witnesses) {
   for (wire::ServerWitness witness : witnesses) {
     witness.set_server_id(server_id);
     if (wire::merge_witness(*witnesses_[server_id].mutable_witnesses(), witness)) {
@@ -43,7 +43,7 @@ Task<> WitnessCache::write_changed_witnesses() {
   while (!changed_server_ids_.empty()) {
     std::vector<Mutation> mutations;
     while (!changed_server_ids_.empty() && mutations.size() < kMaxServerCount) {
-      const uint64_t server_id = changed_server_ids_.extract(changed_server_ids_.begin()).value();
+      const ServerId server_id = changed_server_ids_.extract(changed_server_ids_.begin()).value();
       mutations.push_back(
           {kKeyPrefix + std::to_string(server_id), witnesses_.at(server_id).SerializeAsString()});
     }

@@ -30,7 +30,7 @@ Task<Result<>> probe_host_address(const TermContext& context, std::string name, 
 
 Task<Result<>> probe_server_address(const TermContext& context, wire::StorageServer server,
                                     Duration timeout) {
-  return probe_address(context, wire::get_log_endpoint(server, 0), wire::kIdentify, timeout,
+  return probe_address(context, wire::get_log_endpoint(server, LogId()), wire::kIdentify, timeout,
                        [server_id = server.server_id()](const wire::IdentifyResponse& response) {
                          return response.server_id() == server_id;
                        });

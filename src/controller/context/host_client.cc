@@ -19,13 +19,12 @@ Task<Result<wire::Generation>> HostClient::issue_generation(Group& group, std::s
   // The wall clock only skips the numbers that a lossy recovery of the catalog has forgotten.
   const uint64_t wall_time_us = std::max<int64_t>(context_.get_wall_time_ns(), 0) / 1000;
   generation.set_number(std::max(group.record.generation() + 1, wall_time_us));
-  group.record.set_generation(generation.number());
-  context_.inventory.save_record(group.record);
+  context_.inventory.edit_record(group)->set_generation(generation.number());
   co_await context_.inventory.sync();
   co_return generation;
 }
 
-Task<Result<>> HostClient::fence_group(Group& group, std::string host_name, uint64_t min_epoch) {
+Task<Result<>> HostClient::fence_group(Group& group, std::string host_name, Epoch min_epoch) {
   CO_ASSIGN_OR_RETURN(const auto host, context_.inventory.find_host(host_name));
   if (host->known_status_time_ns) {
     co_await sleep_until(predecessor_expiry_time_);

@@ -165,14 +165,14 @@ class ServerSelector {
   // The replacement is in service, satisfies is_allowed, and shares its domain with no more members than the
   // old one. A server in avoided_ids is selected only if there is no other.
   template <typename Predicate>
-  const StorageServer* select_replacement(const Log& log, uint64_t old_server_id, Predicate is_allowed,
-                                          const std::set<uint64_t>& avoided_ids = {}) const {
+  const StorageServer* select_replacement(const Log& log, ServerId old_server_id, Predicate is_allowed,
+                                          const std::set<ServerId>& avoided_ids = {}) const {
     const std::vector<ServerId> member_ids = list_member_ids(log.record);
     const std::vector<ServerId> peer_ids = list_peer_ids(log.record, old_server_id);
     const size_t max_conflict_count =
         domains_.count_conflicts(inventory_.servers.at(old_server_id), peer_ids);
     const auto is_possible = [&](const StorageServer& server) {
-      return is_shard_online(server, log.record.id()) && !server.needs_replacement &&
+      return is_shard_online(server, log.get_id()) && !server.needs_replacement &&
              !contains_value(member_ids, server.get_id()) && is_allowed(server) &&
              domains_.count_conflicts(server, peer_ids) <= max_conflict_count;
     };
@@ -317,7 +317,7 @@ uint64_t estimate_log_bytes(const Inventory& inventory, const Log& log) {
 }
 
 Result<ServerId> select_replacement(const Inventory& inventory, Runtime& runtime, const Log& log,
-                                    uint64_t old_server_id, const MoveHistory& history) {
+                                    ServerId old_server_id, const MoveHistory& history) {
   const ServerSelector selector(inventory, runtime, Purpose::kReplacement);
   const StorageServer& old_server = inventory.servers.at(old_server_id);
   // A replica that filled its destination would stop every disk there. In a pool of equal servers, the

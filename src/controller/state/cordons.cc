@@ -111,7 +111,7 @@ void release_rollout_cordons(Inventory& inventory, const v1::Rollout& current, c
     }
     remove_cordon(inventory, **host, current.name());
   }
-  // After a restore of etcd, a host that is pending in `current` may have reported this rollout's cordon.
+  // In the records of version 0.2, a host that is pending in `current` can have this rollout's cordon.
   for (int index = 0; index < std::min(current.hosts_size(), next.hosts_size()); ++index) {
     const v1::RolloutHost& status = next.hosts(index);
     const bool has_returned =
@@ -124,7 +124,7 @@ void release_rollout_cordons(Inventory& inventory, const v1::Rollout& current, c
 }
 
 void restore_cordon_owners(Inventory& inventory) {
-  // A controller that knows no owners changes only is_cordoned, and may drop cordon_owners.
+  // In the records of version 0.1, is_cordoned overrides cordon_owners.
   HostNameSet ownerless_names;
   for (const auto& [name, host] : inventory.hosts) {
     if (!host->record.is_cordoned()) {

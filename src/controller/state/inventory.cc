@@ -131,11 +131,8 @@ void Inventory::add_absent_servers(const wire::Membership& membership) {
 }
 
 ClusterId Inventory::get_lost_cluster_id() const {
-  // A server of version 0.1, which reports no incarnation, has never had an ID.
-  const auto has_lost_id = [](const auto& entry) {
-    return entry.second.record.status().log_count() > 0 && entry.second.record.status().incarnation() != 0;
-  };
-  return std::ranges::any_of(servers, has_lost_id) ? host_cluster_id : ClusterId();
+  const auto has_logs = [](const auto& entry) { return entry.second.record.status().log_count() > 0; };
+  return std::ranges::any_of(servers, has_logs) ? host_cluster_id : ClusterId();
 }
 
 void Inventory::check_no_editor_exists() const {

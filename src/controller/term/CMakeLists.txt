@@ -1,1 +1,1 @@
-handoff_add_library(handoff_controller_term handoff_controller_drain handoff_controller_history)
+handoff_add_library(handoff_controller_term handoff_controller_drain)

@@ -1,6 +1,7 @@
 // What a leader does without a writable catalog, and how it gets one.
 
 #include "controller/state/record_keys.h"
+#include "protocol/methods/external_migration_methods.h"
 #include "protocol/witnesses.h"
 #include "tests/simulation/controller/storage_pool_test.h"
 
@@ -54,6 +55,24 @@ TEST_F(ReadOnlyCatalogTest, NewLeaderAnswersQueriesAndKeepsGuestsRunningDuringAS
   controllers.wait_for_catalog();
   EXPECT_TRUE(wait_until([&] { return is_running_as_recorded("web"); }));
   EXPECT_EQ(guests.boot_counts.at("web"), 1);
+}
+
+TEST_F(ReadOnlyCatalogTest, MigrationThatLibvirtRequestsIsRefused) {
+  kill_quorum();
+  wire::ExternalMigrationRequest request;
+  request.set_vm_name("web");
+  request.set_destination_host("host-1");
+  const size_t leader_index = controllers.find_leader().value();
+  const Result<> result = hosts[1].get_node().run([&](Runtime& runtime) -> Task<Result<>> {
+    rpc::Client client(runtime, {controllers.get_addresses()[leader_index],
+                                 0,
+                                 {Role::kController, controllers.get_node(leader_index).get_name()}});
+    CO_RETURN_IF_ERROR(co_await client.call(wire::kRequestExternalMigration, request, 10s));
+    co_return {};
+  });
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("the catalog is read-only"));
+  EXPECT_THAT(call<v1::MigrationList>("ListMigrations").migrations(), testing::IsEmpty());
 }
 
 TEST_F(ReadOnlyCatalogTest, GrantsOnlyShortRunLeases) {

@@ -28,16 +28,7 @@ class FormerMembersTest : public RestoreRunbookTest {
     recommission_spares();
     simulation.run_for(10s);
     backup = create_backup();
-    for (const size_t index : {0, 1}) {
-      simulation.get_topology().isolate_node(storage.get_node(index));
-      simulation.run_for(6s);
-      call_for_server("DeclareStorageServerLost", index);
-      ASSERT_TRUE(wait_until([&] { return !is_member("root", index); }));
-      ASSERT_TRUE(wait_until_healthy());
-    }
-    fill_disk("root", 4096, 'b');
-    std::ranges::for_each(controllers.get_nodes(), &Node::kill);
-    simulation.get_topology().heal_partitions();
+    ASSERT_NO_FATAL_FAILURE(move_root_from_isolated_servers('b'));
     // The export precedes every scan that would find a newer membership, and the third recorded member is
     // down.
     for (const size_t index : {0, 1, 3, 4}) {

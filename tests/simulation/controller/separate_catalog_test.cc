@@ -125,4 +125,17 @@ void SeparateCatalogTest::expect_verified_pool() {
   EXPECT_EQ(verification.log_count(), get_health().log_count());
 }
 
+void SeparateCatalogTest::move_root_from_isolated_servers(char value) {
+  for (const size_t index : {0, 1}) {
+    simulation.get_topology().isolate_node(storage.get_node(index));
+    simulation.run_for(6s);
+    call_for_server("DeclareStorageServerLost", index);
+    ASSERT_TRUE(wait_until([&] { return !is_member("root", index); }));
+    ASSERT_TRUE(wait_until_healthy());
+  }
+  fill_disk("root", 4096, value);
+  std::ranges::for_each(controllers.get_nodes(), &Node::kill);
+  simulation.get_topology().heal_partitions();
+}
+
 }  // namespace handoff::sim

@@ -41,6 +41,10 @@ class SeparateCatalogTest : public RepairTest {
   std::vector<std::string> list_warnings();
   void expect_verified_pool();
 
+  // The disk "root", which is on servers 0 to 2, leaves servers 0 and 1, which keep their replicas, and is
+  // then filled with `value`. The controllers are down afterwards. Precondition: two spares are in service.
+  void move_root_from_isolated_servers(char value);
+
   Indexes catalog_indexes;
 };
 

@@ -278,16 +278,7 @@ TEST_F(UnrecordedTest, ExportIgnoresAQuorumOfFormerMembers) {
   fill_disk("root", 4096, 'a');
   call_for_servers("RecommissionStorageServer", {3, 4});
   const Backup backup = create_backup();
-  for (const size_t index : {0, 1}) {
-    simulation.get_topology().isolate_node(storage.get_node(index));
-    simulation.run_for(6s);
-    call_for_server("DeclareStorageServerLost", index);
-    ASSERT_TRUE(wait_until([&] { return !is_member("root", index); }));
-    ASSERT_TRUE(wait_until_healthy());
-  }
-  fill_disk("root", 4096, 'b');
-  std::ranges::for_each(controllers.get_nodes(), &Node::kill);
-  simulation.get_topology().heal_partitions();
+  ASSERT_NO_FATAL_FAILURE(move_root_from_isolated_servers('b'));
   ASSERT_NO_FATAL_FAILURE(lose_catalog(backup));
   EXPECT_EQ(confirm_records(), "");
   EXPECT_EQ(export_volume("disk: 'root' ranges { length: 4096 }").at(0).front(), 'b');
