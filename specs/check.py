@@ -19,17 +19,11 @@ MAX_WORKER_COUNT = 16
 
 # The bounds of each exhaustive search, as preprocessor definitions.
 MODEL_BOUNDS = {
-<<<<<<< released
     "ownership": ["MAX_RELEASE_COUNT=2 MAX_ELECTION_COUNT=1", "MAX_RELEASE_COUNT=1 MAX_ELECTION_COUNT=2",
                   "MAX_RELEASE_COUNT=1 MAX_ELECTION_COUNT=2 MIN_EPOCH=9"],
+    "external": [""],
     "recovery": ["IS_CLOCK_CORRECT=1", "IS_CLOCK_CORRECT=0"],
     "known_end": [""],
-||||||| 3101ec1
-    "ownership": ["MAX_RELEASE_COUNT=2 MAX_ELECTION_COUNT=1", "MAX_RELEASE_COUNT=1 MAX_ELECTION_COUNT=2"],
-=======
-    "ownership": ["MAX_RELEASE_COUNT=2 MAX_ELECTION_COUNT=1", "MAX_RELEASE_COUNT=1 MAX_ELECTION_COUNT=2"],
-    "external": [""],
->>>>>>> f59c5a9
     "deletion": ["IS_CONTROLLER_CORRECT=1", "IS_CONTROLLER_CORRECT=0"],
     "log": ["MAX_EPOCH=3 MAX_LOG_LENGTH=3"],
     "copy": ["RECORD_COUNT=4"],

@@ -1,20 +1,11 @@
 /*
  * A catch-up that writes in place: storage/catch_up/catch_up_pass.cc and storage/engine/log_import.cc.
  *
-<<<<<<< released
  * Each record of the committed history writes one sector. A source is any position of it that does not decrease
- * during a pass. The replica may apply a record, lose its pass or crash at any step.
+ * during a pass. Pages finish in any order. The replica may apply a record, lose its pass or crash at any step.
  *
  * Once, a rollback or a forced recovery may replace the records after a position that the replica has not passed.
  * A catch-up or the appends of the new branch may then advance it.
-||||||| 3101ec1
- * The committed history is fixed in advance, and each record writes one sector. A source is any position of it
- * that does not decrease during a pass. The replica may apply a record, lose its pass or crash at any step.
-=======
- * The committed history is fixed in advance, and each record writes one sector. A source is any position of it
- * that does not decrease during a pass. Pages finish in any order. The replica may apply a record, lose its pass or crash at any
- * step.
->>>>>>> f59c5a9
  */
 
 #include "checks.pml"
@@ -22,16 +13,8 @@
 #define SECTOR_COUNT 2
 
 mtype = {
-<<<<<<< released
-  branch_check, cursor_position, cursor_sequence, flush_before_cursor, flush_before_install, origin_check,
-  start_position, source_position, has_future_version, installs_after_resuming
-||||||| 3101ec1
-  cursor_position, cursor_sequence, flush_before_cursor, flush_before_install, origin_check, start_position,
-  has_future_version, installs_after_resuming
-=======
-  cursor_position, cursor_sequence, first_unfinished_page, flush_before_cursor, flush_before_install, origin_check,
-  start_position, has_future_version, installs_after_resuming
->>>>>>> f59c5a9
+  branch_check, cursor_position, cursor_sequence, first_unfinished_page, flush_before_cursor, flush_before_install,
+  origin_check, start_position, source_position, has_future_version, installs_after_resuming
 };
 
 /* Indexed by sequence. */
@@ -69,7 +52,6 @@ inline end_pass() {
   is_unfinished[0] = false; is_unfinished[1] = false
 }
 
-<<<<<<< released
 inline discard_data() {
   applied = 0; cursor_applied = 0; cursor_offset = 0; cursor_as_of = 0; cursor_source = 0;
   for (sector_index : 0 .. SECTOR_COUNT - 1) { version[sector_index] = 0 }
@@ -83,18 +65,15 @@ inline check_lost_branch_is_gone() {
   needs_pass = false; kept_sequence = RECORD_COUNT
 }
 
-||||||| 3101ec1
-=======
 inline finish_page(sector) {
   find_version(sector, source);
   WHEN(found > (sector < initial_offset -> (GUARD(cursor_sequence) -> initial_as_of : RECORD_COUNT) : origin),
-       version[sector] = found; has_unflushed_page = true);
+       version[sector] = found; has_unflushed_page = true; cursor_source = MAX(cursor_source, source));
   is_unfinished[sector] = false
 }
 
 #define FINISHED_OFFSET (is_unfinished[0] -> 0 : (is_unfinished[1] -> 1 : offset))
 #define CURSOR_OFFSET (GUARD(first_unfinished_page) -> FINISHED_OFFSET : offset)
->>>>>>> f59c5a9
 #define IS_CURRENT (applied == origin || !GUARD(origin_check))
 
 active proctype replica() {
@@ -134,36 +113,15 @@ active proctype replica() {
        :: else -> target = 0
        fi }
   :: d_step { is_copying && source < RECORD_COUNT -> source++ }
-<<<<<<< released
-  :: d_step { is_copying && offset < SECTOR_COUNT && IS_CURRENT ->
-       find_version(offset, source);
-       WHEN(found > (offset < initial_offset -> (GUARD(cursor_sequence) -> initial_as_of : RECORD_COUNT) : origin),
-            version[offset] = found; has_unflushed_page = true; cursor_source = MAX(cursor_source, source));
-       offset++ }
-||||||| 3101ec1
-  :: d_step { is_copying && offset < SECTOR_COUNT && IS_CURRENT ->
-       find_version(offset, source);
-       WHEN(found > (offset < initial_offset -> (GUARD(cursor_sequence) -> initial_as_of : RECORD_COUNT) : origin),
-            version[offset] = found; has_unflushed_page = true);
-       offset++ }
-=======
   :: d_step { is_copying && offset < SECTOR_COUNT -> is_unfinished[offset] = true; offset++ }
   :: d_step { is_unfinished[0] && IS_CURRENT -> finish_page(0) }
   :: d_step { is_unfinished[1] && IS_CURRENT -> finish_page(1) }
->>>>>>> f59c5a9
   :: d_step { write_checkpoint() }
   :: d_step { is_copying && IS_CURRENT && CURSOR_OFFSET >= initial_offset &&
               (!has_unflushed_page || !GUARD(flush_before_cursor)) ->
-<<<<<<< released
-       cursor_applied = origin; cursor_offset = offset; cursor_as_of = target; cursor_source = MAX(cursor_source, target) }
-  :: d_step { is_copying && offset == SECTOR_COUNT && IS_CURRENT && applied <= target &&
-||||||| 3101ec1
-       cursor_applied = origin; cursor_offset = offset; cursor_as_of = target }
-  :: d_step { is_copying && offset == SECTOR_COUNT && IS_CURRENT && applied <= target &&
-=======
-       cursor_applied = origin; cursor_offset = CURSOR_OFFSET; cursor_as_of = target }
+       cursor_applied = origin; cursor_offset = CURSOR_OFFSET; cursor_as_of = target;
+       cursor_source = MAX(cursor_source, target) }
   :: d_step { is_copying && FINISHED_OFFSET == SECTOR_COUNT && IS_CURRENT && applied <= target &&
->>>>>>> f59c5a9
               (!has_unflushed_page || !GUARD(flush_before_install)) ->
        COVER(installs_after_resuming, has_resumed);
        applied = (GUARD(start_position) -> target : source);

@@ -1,6 +1,6 @@
 /*
  * The lease between an owner and one replica, with clocks, message delay and loss, and server restarts.
- * Models src/replication/lease.cc and src/storage/{lease_table,replica}.cc.
+ * Models src/storage_client/lease.cc and src/storage/replica/{lease_table,replica}.cc.
  *
  * The property: the owner stops counting the replica no later than the replica believes it does.
  * With IS_VIRTUAL, the owner's clock can stop. The property is then that the replica confirms a guest's request

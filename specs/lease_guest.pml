@@ -1,12 +1,6 @@
 /*
  * The run deadline of a guest, against a takeover that boots its replacement. Models
-<<<<<<< released
- * src/host/attachment/run_lease.cc, src/supervisor, and src/controller/host/run_leases.cc.
-||||||| 3101ec1
- * src/host/attachment/run_lease.cc, src/supervisor, and the controller's answer to a host's report.
-=======
- * src/host/attachment/run_lease.cc, src/host/supervisor, and the controller's answer to a host's report.
->>>>>>> f59c5a9
+ * src/host/attachment/run_lease.cc, src/host/supervisor, and src/controller/host/run_leases.cc.
  *
  * The property: the old copy is stopped when the replacement boots, and stays stopped.
  * Storage is one lease, as lease.pml and lease_quorum.pml justify. Each time value is the number of ticks left.

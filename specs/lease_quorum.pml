@@ -1,6 +1,6 @@
 /*
  * A takeover waits for the owner's lease while a replica is replaced. Models get_lease_wait in
- * src/replication/election.cc, LogLeader::has_lease and MembershipService::adopt_membership.
+ * src/ownership/election.cc, LogLeader::has_lease and MembershipService::adopt_membership.
  *
  * One timer stands for both sides of a replica's lease, because lease.pml shows that the owner's ends first.
  */

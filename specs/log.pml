@@ -1,7 +1,7 @@
 /*
  * One log on 3 replicas: appends, commit, recovery, handoff without a fence, the withdrawal of a record,
  * catch-up and a wiped replica.
- * Models src/replication/{log_leader,recovery,replica_sender}.cc and src/storage/{replica,catch_up_pass}.cc.
+ * Models src/replication/{log_leader,recovery,replica_sender}.cc and src/storage/{replica/replica,catch_up/catch_up_pass}.cc.
  *
  * Each epoch has one leader, as ownership.pml shows. A leader never learns that it was deposed, and any of
  * its requests can arrive at any later time, repeatedly.

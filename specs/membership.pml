@@ -5,7 +5,7 @@
  * With IS_VIRTUAL, it is reverted with its memory: it stays confirmed, and nobody notices.
  * The controller then completes the replacement at its first attempt, and host 1 commits once it is elected.
  * Models src/replication/repair/replacement.cc, src/storage/services/membership_service.cc and
- * src/ownership/ownership_confirmation.cc.
+ * src/ownership/replica_confirmation.cc.
  */
 #include "checks.pml"
 #include "quorums.pml"

@@ -17,22 +17,11 @@
 #endif
 
 mtype = { epoch_check, fence_condition, repetition_holder, election_offset, commit_quorum, lease_wait,
-<<<<<<< released
-          reacquisition_check, resumed_record, in_doubt_pause, revocation_before_serving, undoubted_abort };
-||||||| 3101ec1
-          reacquisition_check, resumed_record, in_doubt_pause, revocation_before_serving };
-=======
-          reacquisition_check, resumed_record, in_doubt_pause, revocation_before_serving,
+          reacquisition_check, resumed_record, in_doubt_pause, revocation_before_serving, undoubted_abort,
           commit_after_last_byte };
->>>>>>> f59c5a9
 mtype = { second_handoff, abort_in_doubt, abort_discards_resumed, destination_reacquires, owner_reacquires,
-<<<<<<< released
-          attach_after_detach, takeover_during_handoff, abort_ignores_resumed, reacquisition_after_late_fence };
-||||||| 3101ec1
-          attach_after_detach, takeover_during_handoff, abort_ignores_resumed };
-=======
-          attach_after_detach, takeover_during_handoff, abort_ignores_resumed, abort_while_loading };
->>>>>>> f59c5a9
+          attach_after_detach, takeover_during_handoff, abort_ignores_resumed, abort_while_loading,
+          reacquisition_after_late_fence };
 
 /* In the order in which one epoch can write them, so that a later record has a higher value. */
 #define OWNED 1
@@ -44,7 +33,8 @@ mtype = { second_handoff, abort_in_doubt, abort_discards_resumed, destination_re
 #define GET_KIND(record) ((record) % 8)
 
 /* The alternatives of ownership::State. unused and loading are Unowned, releasing and released are Released,
- * detached includes Detaching, and surrendered includes Surrendering. Draining and Restarting send nothing. */
+ * acquiring includes Recommitting, detached includes Detaching, and surrendered includes Surrendering. Draining and
+ * Restarting send nothing. */
 mtype = { unused, electing, acquiring, loading, resuming, owned, releasing, released, reacquiring,
           detached, surrendered };
 
@@ -90,20 +80,12 @@ hidden byte other;
                       HAS_BIT(replicas[2].field, host_index))
 #define IS_COMMITTED (COUNT(acknowledged) >= (GUARD(commit_quorum) -> 2 : 1))
 #define IS_RECOVERING (self.state == electing || self.state == reacquiring)
-<<<<<<< released
-#define IS_AWAITING_COMMIT (self.state == acquiring || self.state == preparing || self.state == resuming)
+#define IS_AWAITING_COMMIT (self.state == acquiring || self.state == resuming)
 #define HAS_RETAINED_LEASE(host) (host.retained_epoch > 0 && host.retained_epoch >= min_leased_epoch)
 #define CAN_SERVE(host) \
   ((host.state == owned && GET_EPOCH(host.record) >= min_leased_epoch) || HAS_RETAINED_LEASE(host))
-||||||| 3101ec1
-#define IS_AWAITING_COMMIT (self.state == acquiring || self.state == preparing || self.state == resuming)
-#define CAN_SERVE(host) (host.state == owned && GET_EPOCH(host.record) >= min_leased_epoch)
-=======
-#define IS_AWAITING_COMMIT (self.state == acquiring || self.state == resuming)
-#define CAN_SERVE(host) (host.state == owned && GET_EPOCH(host.record) >= min_leased_epoch)
->>>>>>> f59c5a9
 
-/* StateMachine::find_displacement */
+/* StateMachine::get_displacement */
 #define IS_DISPLACED (GET_EPOCH(self.recovered) > EPOCH && !(self.has_outgoing_handoff && \
   (self.recovered == RECORD(EPOCH + 1, SURRENDERED) || \
    (self.is_commit_revoked && GET_EPOCH(self.recovered) == EPOCH + 1))))
@@ -224,13 +206,9 @@ proctype run_host(byte host_index) {
        set_state(released) }
   :: d_step { self.state == releasing || self.state == released ->
        self.is_guest_running = !self.is_in_doubt || !GUARD(in_doubt_pause);
-<<<<<<< released
        WHEN(!self.is_in_doubt || !GUARD(undoubted_abort), self.retained_epoch = EPOCH);
        assert(!HAS_RETAINED_LEASE(self) || !self.is_cache_stale);
-||||||| 3101ec1
-=======
        self.can_hypervisor_resume = false;
->>>>>>> f59c5a9
        send_fence(EPOCH + 2, EPOCH + 1, reacquiring) }
 
   /* The destination of a handoff. It writes nothing before the guest's state has loaded. */

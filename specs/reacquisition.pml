@@ -1,7 +1,7 @@
 /*
  * An owner at epoch 1 reacquires its ownership log on virtual servers, of which server 0 is reverted once with its
  * memory. Another host competes: the destination of its handoff, which needs no fence, or one that takes over.
- * Models OwnershipGroup::forget_end_above, abort_release and resolve_in_doubt, and src/protocol/trust.h.
+ * Models Reacquisition::forget_end_above, abort_release and resolve_in_doubt, and src/protocol/trust.h.
  *
  * The property: the owner does not continue after the other host has served.
  */

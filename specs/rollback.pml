@@ -3,7 +3,7 @@
  * controller reinstates replicas. One server may restart, or with RESTART_LOSES_SHARD lose its shard as well.
  * No witness is assumed to answer. With IS_VIRTUAL, server 0 is reverted with its memory, and nobody notices.
  * Models src/storage/identity/shard_history.cc, src/protocol/trust.h, src/replication/repair/reinstatement.cc and
- * src/ownership/ownership_confirmation.cc.
+ * src/ownership/replica_confirmation.cc.
  */
 #include "checks.pml"
 #include "records.pml"

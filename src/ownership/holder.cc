@@ -103,6 +103,7 @@ Task<Result<>> Holder::connect_logs() {
 // record therefore knows that it is still the leader of the data logs, and needs no recovery there.
 Task<Result<>> Holder::start_recovered_epoch(Epoch epoch, replication::LogTail ownership_tail,
                                              Duration straggler_timeout) {
+  CO_RETURN_IF_ERROR((machine_.check_state<Electing, Reacquiring>("acquire")));
   const auto owned = logs_.get_ownership_log().start_epoch(
       epoch, std::move(ownership_tail), machine_.start_recovered_epoch(epoch).SerializeAsString());
   CO_RETURN_IF_ERROR(co_await owned.wait());

@@ -13,7 +13,7 @@ TEST(CatalogReserveTest, CatalogAppendsCommitOnServersThatRefuseAllOtherData) {
       cluster.storage.get_admin_node().run(repair::create_log(cluster.storage.get_admin_pool(), data_log)));
   Host& leader = cluster.second_host;
   leader.open_group(catalog);
-  ASSERT_OK(leader.run(leader.group->acquire(wire::OPEN_MODE_ACQUIRE)));
+  ASSERT_OK(leader.run(leader.group->acquire_ownership(wire::OPEN_MODE_ACQUIRE)));
 
   // These appends ignore that the servers are full, and so exhaust the margin for records in flight.
   Host& host = cluster.first_host;

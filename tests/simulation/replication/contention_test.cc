@@ -59,18 +59,10 @@ TEST_F(ContendedHandoffTest, SourceInDoubtGivesUpIfTheResumeMayHaveCommitted) {
   crash_host(second_host);
   storage.get_node(1).kill();
 
-<<<<<<< released
-  const auto outcome = first_host.start(first_host.group->resolve_in_doubt());
+  const auto outcome = first_host.start(first_host.group->get_source().resolve_in_doubt());
   EXPECT_FALSE(simulation.run_until([&] { return outcome.is_ready() || first_host.can_serve(); }, 29s));
   EXPECT_EQ(first_host.node.run(outcome.wait(), {.timeout = 2s}), InDoubtOutcome::kLost);
   EXPECT_ERROR(first_host.run(first_host.group->wait_until_serving()), ErrorCode::kNotOwner);
-||||||| 3101ec1
-  EXPECT_EQ(first_host.node.run(first_host.group->resolve_in_doubt(), {.timeout = 4s}),
-            InDoubtOutcome::kDestinationResumed);
-=======
-  EXPECT_EQ(first_host.node.run(first_host.group->get_source().resolve_in_doubt(), {.timeout = 4s}),
-            InDoubtOutcome::kDestinationResumed);
->>>>>>> f59c5a9
 }
 
 TEST(ContendedAttachTest, DelayedFenceDoesNotDisplaceTheWinner) {

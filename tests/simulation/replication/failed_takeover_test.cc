@@ -5,17 +5,17 @@ namespace {
 
 class FailedTakeoverTest : public AttachedGroupTest {
  protected:
-  void fence_all_replicas(uint64_t epoch) {
+  void fence_all_replicas(Epoch epoch) {
     for (size_t index = 0; index < 3; ++index) {
       fence_replica(index, epoch);
     }
   }
 
-  // Returns while `second` waits for the lease of `first`.
+  // Returns while second_host waits for the lease of first_host.
   void start_takeover(std::function<Result<>()> check_request = {}) {
     second_host.open_group(layout);
     takeover = second_host.start(
-        second_host.group->acquire(wire::OPEN_MODE_TAKEOVER, UINT64_MAX, std::move(check_request)));
+        second_host.group->acquire_ownership(wire::OPEN_MODE_TAKEOVER, Epoch(UINT64_MAX), std::move(check_request)));
     simulation.run_for(1500ms);
     ASSERT_EQ(second_host.group->get_epoch(), 0);
   }
@@ -95,7 +95,7 @@ TEST_F(DataLogOutageTest, TakeoverCompletesIfTheQuorumReturnsSoonAfterTheLeaseWa
 }
 
 TEST_F(FailedTakeoverTest, RecordEndsTheOwnerAndLosesNoFlushedWriteIfTheTakeoverCrashes) {
-  const uint64_t epoch = first_host.group->get_epoch();
+  const Epoch epoch = first_host.group->get_epoch();
   ASSERT_OK(first_host.write_block(0, 7));
   start_takeover();
   ASSERT_TRUE(simulation.run_until([&] { return second_host.group->get_epoch() > epoch; }, 5s));
@@ -109,7 +109,7 @@ TEST_F(FailedTakeoverTest, RecordEndsTheOwnerAndLosesNoFlushedWriteIfTheTakeover
 
   EXPECT_ERROR(first_host.run(first_host.group->wait_until_serving(), 12s), ErrorCode::kNotOwner);
   first_host.open_group(layout);
-  ASSERT_OK(first_host.run(first_host.group->acquire(wire::OPEN_MODE_TAKEOVER)));
+  ASSERT_OK(first_host.run(first_host.group->acquire_ownership(wire::OPEN_MODE_TAKEOVER)));
   EXPECT_EQ(first_host.read_block(0).value(), 7);
 }
 
@@ -138,7 +138,7 @@ TEST_F(FailedTakeoverTest, OwnerWaitsForTheReplicaThatMayHaveCommittedTheRecord)
 TEST_F(FailedTakeoverTest, DetachCompletesAfterALateFence) {
   fence_all_replicas(first_host.group->get_epoch() + 3);
 
-  ASSERT_OK(first_host.run(first_host.group->detach(), 6s));
+  ASSERT_OK(first_host.run(first_host.group->detach_disks(), 6s));
   ASSERT_OK(acquire_group(second_host));
   EXPECT_EQ(second_host.read_block(0).value(), 1);
 }
@@ -147,18 +147,18 @@ TEST_F(FailedTakeoverTest, AbortCompletesAfterALateFence) {
   ASSERT_OK(prepare_handoff(first_host, second_host));
   fence_all_replicas(first_host.group->get_epoch() + 4);
 
-  ASSERT_OK(first_host.run(first_host.group->abort_release(), 6s));
+  ASSERT_OK(first_host.run(first_host.group->get_source().abort_release(), 6s));
   expect_first_serves();
 }
 
 TEST_F(FailedTakeoverTest, AbortCompletesAfterALateFenceRejectsItsRecord) {
   ASSERT_OK(release_group(first_host, second_host));
-  const uint64_t epoch = first_host.group->get_epoch();
+  const Epoch epoch = first_host.group->get_epoch();
   for (size_t index = 0; index < 3; ++index) {
     simulation.get_topology().set_link_options(first_host.node, storage.get_node(index),
                                                sim::LinkOptions{.delay = 50ms});
   }
-  const auto aborted = first_host.start(first_host.group->abort_release());
+  const auto aborted = first_host.start(first_host.group->get_source().abort_release());
   ASSERT_TRUE(simulation.run_until([&] { return first_host.group->get_epoch() > epoch; }, 1s));
   fence_all_replicas(epoch + 5);
 
@@ -168,24 +168,24 @@ TEST_F(FailedTakeoverTest, AbortCompletesAfterALateFenceRejectsItsRecord) {
 }
 
 TEST_F(FailedTakeoverTest, DestinationResumesAfterALateFence) {
-  ASSERT_OK(prepare_handoff(first_host, second_host));
-  fence_all_replicas(second_host.group->get_epoch() + 3);
+  ASSERT_OK_AND_ASSIGN(const wire::Release release, release_group(first_host, second_host));
+  fence_all_replicas(Epoch(release.epoch() + 4));
 
-  ASSERT_OK(second_host.run(second_host.group->record_resumed(), 6s));
+  ASSERT_OK(second_host.run(second_host.group->get_destination().resume_released(release), 6s));
   EXPECT_OK(second_host.write_block(0, 2));
 }
 
 // The RESUMED record of a destination that has crashed is on server 0, and server 2 is down.
-class UnconfirmedResumeTest : public AttachedGroupTest {
+class UnconfirmedResumeTest : public HandoffProtocolTest {
  protected:
   void SetUp() override {
     AttachedGroupTest::SetUp();
-    ASSERT_OK(prepare_handoff(first_host, second_host));
+    ASSERT_OK(start_handoff());
     storage.get_node(2).kill();
     partition_servers(second_host, {1});
-    EXPECT_ERROR(second_host.run(second_host.group->record_resumed(), 100ms), ErrorCode::kTimeout);
+    EXPECT_ERROR(second_host.run(resume_destination(), 100ms), ErrorCode::kTimeout);
     crash_host(second_host);
-    outcome = first_host.start(first_host.group->resolve_in_doubt());
+    outcome = first_host.start(first_host.group->get_source().resolve_in_doubt());
   }
 
   bool wait_for_outcome(Duration timeout) {
@@ -195,7 +195,7 @@ class UnconfirmedResumeTest : public AttachedGroupTest {
   Future<InDoubtOutcome> outcome;
 };
 
-TEST_F(UnconfirmedResumeTest, SourceReacquiresWhenTheThirdReplicaReturns) {
+TEST_P(UnconfirmedResumeTest, SourceReacquiresWhenTheThirdReplicaReturns) {
   EXPECT_FALSE(wait_for_outcome(20s));
   storage.restart_server(2);
 
@@ -205,7 +205,7 @@ TEST_F(UnconfirmedResumeTest, SourceReacquiresWhenTheThirdReplicaReturns) {
   expect_identical_replicas();
 }
 
-TEST_F(UnconfirmedResumeTest, SourceReacquiresAfterARepairCopiedTheRecordToAFencedReplica) {
+TEST_P(UnconfirmedResumeTest, SourceReacquiresAfterARepairCopiedTheRecordToAFencedReplica) {
   EXPECT_FALSE(wait_for_outcome(5s));
   ASSERT_OK(storage.get_admin_node().run(
       repair::synchronize_log(storage.get_admin_pool(), layout.ownership_log())));
@@ -220,7 +220,7 @@ TEST_F(UnconfirmedResumeTest, SourceReacquiresAfterARepairCopiedTheRecordToAFenc
 }
 
 // The source sees the same as in SourceInDoubtTest.DoesNotResumeIfARollbackHasErasedTheSecondCopyOfTheRecord.
-TEST_F(UnconfirmedResumeTest, SourceGivesUpWithoutLosingFlushedDataIfTheThirdReplicaReturnsAfterAReboot) {
+TEST_P(UnconfirmedResumeTest, SourceGivesUpWithoutLosingFlushedDataIfTheThirdReplicaReturnsAfterAReboot) {
   storage.get_node(2).cut_power();
   EXPECT_FALSE(wait_for_outcome(10s));
   storage.restart_server(2);
@@ -231,28 +231,31 @@ TEST_F(UnconfirmedResumeTest, SourceGivesUpWithoutLosingFlushedDataIfTheThirdRep
   EXPECT_EQ(third_host.read_block(0).value(), 1);
 }
 
-TEST_F(UnconfirmedResumeTest, SourceReportsNoCompletionAtItsTimeLimit) {
+TEST_P(UnconfirmedResumeTest, SourceReportsNoCompletionAtItsTimeLimit) {
   EXPECT_FALSE(wait_for_outcome(29s));
 
   ASSERT_TRUE(wait_for_outcome(2s));
   EXPECT_EQ(first_host.node.run(outcome.wait()), InDoubtOutcome::kLost);
 }
 
-using SourceInDoubtTest = AttachedGroupTest;
+INSTANTIATE_FOR_HANDOFF_PROTOCOLS(UnconfirmedResumeTest);
 
-TEST_F(SourceInDoubtTest, DoesNotResumeIfARollbackHasErasedTheSecondCopyOfTheRecord) {
-  ASSERT_OK(prepare_handoff(first_host, second_host));
+using SourceInDoubtTest = HandoffProtocolTest;
+
+TEST_P(SourceInDoubtTest, DoesNotResumeIfARollbackHasErasedTheSecondCopyOfTheRecord) {
+  ASSERT_OK(start_handoff());
   sim::Node& server = storage.get_node(2);
   const sim::DiskSnapshot snapshot = server.get_disk().take_snapshot();
   partition_servers(first_host, {2});
   partition_servers(second_host, {1});
-  second_host.start(second_host.group->record_resumed());
-  ASSERT_TRUE(simulation.run_until([&] { return second_host.can_serve(); }, 1s));
+  const Future<Result<>> resumed = second_host.start(resume_destination());
+  ASSERT_TRUE(simulation.run_until([&] { return resumed.is_ready(); }, 1s));
   partition_servers(second_host, {0});
   server.cut_power();
   crash_host(second_host);
+  ASSERT_OK(first_host.run(resumed.wait()));
   server.get_disk().restore_snapshot(snapshot);
-  const Future<InDoubtOutcome> outcome = first_host.start(first_host.group->resolve_in_doubt());
+  const Future<InDoubtOutcome> outcome = first_host.start(first_host.group->get_source().resolve_in_doubt());
   simulation.run_for(10s);
   storage.restart_server(2);
 
@@ -260,17 +263,19 @@ TEST_F(SourceInDoubtTest, DoesNotResumeIfARollbackHasErasedTheSecondCopyOfTheRec
   EXPECT_EQ(first_host.node.run(outcome.wait()), InDoubtOutcome::kLost);
 }
 
-TEST_F(SourceInDoubtTest, ReportsNoCompletionIfTheDestinationNeverLearnedOfItsCommit) {
-  ASSERT_OK(prepare_handoff(first_host, second_host));
+TEST_P(SourceInDoubtTest, ReportsNoCompletionIfTheDestinationNeverLearnedOfItsCommit) {
+  ASSERT_OK(start_handoff());
   for (sim::Node* server : storage.get_nodes()) {
     simulation.get_topology().block_link(*server, second_host.node);
   }
-  EXPECT_ERROR(second_host.run(second_host.group->record_resumed(), 100ms), ErrorCode::kTimeout);
+  EXPECT_ERROR(second_host.run(resume_destination(), 100ms), ErrorCode::kTimeout);
   crash_host(second_host);
 
-  EXPECT_EQ(first_host.node.run(first_host.group->resolve_in_doubt(), {.timeout = 4s}),
+  EXPECT_EQ(first_host.node.run(first_host.group->get_source().resolve_in_doubt(), {.timeout = 4s}),
             InDoubtOutcome::kLost);
 }
+
+INSTANTIATE_FOR_HANDOFF_PROTOCOLS(SourceInDoubtTest);
 
 }  // namespace
 }  // namespace handoff::replication

@@ -19,7 +19,7 @@ class ForcedRecoveryTest : public testing::Test, protected ReplicationCluster {
   }
 
   // The log loses all members but its last, which is down and returns.
-  void recover_from_last_member(wire::LogLayout& log, uint64_t promised_epoch) {
+  void recover_from_last_member(wire::LogLayout& log, Epoch promised_epoch) {
     const auto& members = log.membership().members();
     const size_t survivor_index = storage.get_server_index(members[2]);
     partition_servers(second_host, {survivor_index});
@@ -87,7 +87,7 @@ TEST_F(ForcedRecoveryTest, SourceInDoubtDoesNotReacquireIfTheResumedRecordWasLos
   crash_host(second_host);
   recover_from_last_member(*layout.mutable_ownership_log(), first_host.group->get_epoch());
 
-  EXPECT_EQ(first_host.node.run(first_host.group->resolve_in_doubt(), {.timeout = 10s}),
+  EXPECT_EQ(first_host.node.run(first_host.group->get_source().resolve_in_doubt(), {.timeout = 10s}),
             InDoubtOutcome::kLost);
 }
 

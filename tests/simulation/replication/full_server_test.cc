@@ -88,7 +88,7 @@ TEST_F(RefusedRecordTest, DiscardStartsNoEpochWithoutAQuorum) {
 }
 
 TEST_F(RefusedRecordTest, DiscardThatFreesNothingCostsOneEpoch) {
-  const uint64_t epoch = first_host.group->get_epoch();
+  const Epoch epoch = first_host.group->get_epoch();
   const auto discarded = start_discard({400});
   simulation.run_for(1min);
 
@@ -107,7 +107,7 @@ class LaggingFullServerTest : public RefusedRecordTest {
 };
 
 TEST_F(LaggingFullServerTest, ReadsContinueWhileAnEpochStartCannotCommit) {
-  const uint64_t epoch = first_host.group->get_epoch();
+  const Epoch epoch = first_host.group->get_epoch();
   storage.get_node(2).kill();
   start_discard({400});
   simulation.run_for(10s);
@@ -135,7 +135,7 @@ class CleanRestartTest : public RefusedRecordTest {
   }
 
   Result<> restart_owner() {
-    const uint64_t epoch = first_host.group->get_epoch();
+    const Epoch epoch = first_host.group->get_epoch();
     wire::LogCheckpoints checkpoints = first_host.group->list_checkpoints();
     first_host.restart_process();
     first_host.open_group(layout);
@@ -165,7 +165,7 @@ TEST_F(CleanRestartTest, RecoveredWriteMustCommitBeforeAnyRead) {
 }
 
 TEST_F(CleanRestartTest, TakeoverThatCannotStartItsEpochKeepsTheOwner) {
-  const uint64_t epoch = first_host.group->get_epoch();
+  const Epoch epoch = first_host.group->get_epoch();
   EXPECT_ERROR(acquire_group(second_host, wire::OPEN_MODE_TAKEOVER), ErrorCode::kFailedPrecondition);
   simulation.run_for(10s);
   ASSERT_TRUE(first_host.node.call([&] { return first_host.group->can_serve(); }));
@@ -247,7 +247,7 @@ class ExportedTailTest : public RefusedRecordTest {
 TEST_F(ExportedTailTest, OwnerKeepsTheRecordsThatAnExportHasApplied) {
   ASSERT_EQ(read_as_export(0).value(), wire::LOG_STATUS_OK);
   ASSERT_EQ(read_as_export(2).value(), wire::LOG_STATUS_OK);
-  const uint64_t epoch = first_host.group->get_epoch();
+  const Epoch epoch = first_host.group->get_epoch();
   const auto discarded = start_discard(list_first_records(48));
   simulation.run_for(20s);
   EXPECT_EQ(first_host.group->get_epoch(), epoch + 3);

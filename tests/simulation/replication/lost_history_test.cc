@@ -35,7 +35,7 @@ class LostHistoryTest : public testing::Test, protected ReplicationCluster {
 
   // Restarts `first`, and returns its reacquisition.
   Task<Result<>> restart_owner() {
-    const uint64_t epoch = first_host.group->get_epoch();
+    const Epoch epoch = first_host.group->get_epoch();
     wire::LogCheckpoints checkpoints = first_host.group->list_checkpoints();
     first_host.restart_process();
     first_host.open_group(layout);
@@ -45,9 +45,9 @@ class LostHistoryTest : public testing::Test, protected ReplicationCluster {
 
 TEST_F(LostHistoryTest, AbortedReleaseFailsAfterALossyRecovery) {
   write_without_server_2();
-  ASSERT_OK(first_host.run(first_host.group->release(kMigrationId, "host-2")));
+  ASSERT_OK(first_host.run(first_host.group->get_source().release_ownership(kMigrationId, "host-2")));
   recover_from_server_2();
-  EXPECT_ERROR(first_host.run(first_host.group->abort_release()), ErrorCode::kNotOwner);
+  EXPECT_ERROR(first_host.run(first_host.group->get_source().abort_release()), ErrorCode::kNotOwner);
 }
 
 TEST_F(LostHistoryTest, RestartDoesNotFenceAnOwnerThatTheOwnershipLogLacks) {

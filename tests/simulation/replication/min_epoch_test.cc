@@ -72,7 +72,7 @@ TEST_P(MinEpochTest, OwnerCommitsItsPendingWriteAboveTheMinimum) {
 TEST_P(MinEpochTest, PendingDetachCompletes) {
   kill_two_members();
   first_host.start_write(0, 2);
-  const Future<Result<>> detachment = first_host.start(first_host.group->detach());
+  const Future<Result<>> detachment = first_host.start(first_host.group->detach_disks());
   simulation.run_for(10s);
   recover_log();
 
@@ -85,7 +85,7 @@ TEST_P(MinEpochTest, PendingDetachCompletes) {
 TEST_P(MinEpochTest, AbortOfAnEarlierReleaseCompletes) {
   ASSERT_OK(prepare_handoff(first_host, second_host));
   kill_two_members();
-  const Future<Result<>> abort = first_host.start(first_host.group->abort_release());
+  const Future<Result<>> abort = first_host.start(first_host.group->get_source().abort_release());
   simulation.run_for(10s);
   recover_log();
 
@@ -100,25 +100,11 @@ TEST_P(MinEpochTest, DestinationOfAnEarlierReleaseResumes) {
   kill_two_members();
   recover_log();
 
-  ASSERT_OK(second_host.run(second_host.group->resume_released(release), 5s));
+  ASSERT_OK(second_host.run(second_host.group->get_destination().resume_released(release), 1s));
   EXPECT_OK(second_host.write_block(0, 2));
   simulation.run_for(100ms);
   EXPECT_GT(second_host.group->get_epoch(), kMinEpoch);
-  EXPECT_EQ(first_host.node.run(first_host.group->resolve_in_doubt()), InDoubtOutcome::kDestinationResumed);
-  expect_block_after_takeover(2);
-}
-
-// A source of an earlier release keeps its epoch after the recovery, so all its releases are like this one.
-TEST_P(MinEpochTest, DestinationPreparesAnEarlierRelease) {
-  const wire::Release release = release_group(first_host, second_host).value();
-  kill_two_members();
-  recover_log();
-
-  ASSERT_OK(second_host.run(second_host.group->acquire_released(release), 1s));
-  ASSERT_OK(second_host.run(second_host.group->record_resumed(), 1s));
-  EXPECT_OK(second_host.write_block(0, 2));
-  EXPECT_GT(second_host.group->get_epoch(), kMinEpoch);
-  EXPECT_EQ(first_host.node.run(first_host.group->resolve_in_doubt()), InDoubtOutcome::kDestinationResumed);
+  EXPECT_EQ(first_host.node.run(first_host.group->get_source().resolve_in_doubt()), InDoubtOutcome::kDestinationResumed);
   expect_block_after_takeover(2);
 }
 
@@ -126,10 +112,10 @@ TEST_P(MinEpochTest, DestinationResumesAndWritesWithoutDelay) {
   const wire::Release release = release_group(first_host, second_host).value();
   kill_two_members();
   recover_log();
-  ASSERT_OK(second_host.run(second_host.group->acquire_released(release), 1s));
+  ASSERT_OK(second_host.run(second_host.group->connect_logs(), 1s));
   simulation.run_for(700ms);
 
-  ASSERT_OK(second_host.run(second_host.group->record_resumed(), 50ms));
+  ASSERT_OK(second_host.run(second_host.group->get_destination().resume_released(release), 50ms));
   EXPECT_OK(second_host.write_block(0, 2, 100ms));
   EXPECT_GT(second_host.group->get_epoch(), kMinEpoch);
 }
@@ -138,10 +124,11 @@ TEST_P(MinEpochTest, SurrenderEndsTheDoubtOfTheSource) {
   const wire::Release release = release_group(first_host, second_host).value();
   kill_two_members();
   recover_log();
-  ASSERT_OK(second_host.run(second_host.group->acquire_released(release), 1s));
+  ASSERT_OK(second_host.run(second_host.group->connect_logs(), 1s));
+  EXPECT_ERROR(second_host.run(second_host.group->get_destination().resume_released(release), 1us), ErrorCode::kTimeout);
 
-  ASSERT_OK(second_host.run(second_host.group->surrender(), 100ms));
-  EXPECT_EQ(first_host.node.run(first_host.group->resolve_in_doubt()), InDoubtOutcome::kReacquired);
+  ASSERT_OK(second_host.run(second_host.group->get_destination().abort_acquisition(), 100ms));
+  EXPECT_EQ(first_host.node.run(first_host.group->get_source().resolve_in_doubt()), InDoubtOutcome::kReacquired);
   EXPECT_OK(first_host.write_block(0, 2));
   expect_block_after_takeover(2);
 }
@@ -150,7 +137,7 @@ TEST_P(MinEpochTest, SurrenderEndsTheDoubtOfTheSource) {
 TEST_P(MinEpochTest, PendingDetachCompletesWithoutALayoutUpdate) {
   kill_two_members();
   first_host.start_write(0, 2);
-  const Future<Result<>> detachment = first_host.start(first_host.group->detach());
+  const Future<Result<>> detachment = first_host.start(first_host.group->detach_disks());
   simulation.run_for(10s);
   recover_without_layout_update(get_log());
 
@@ -160,7 +147,7 @@ TEST_P(MinEpochTest, PendingDetachCompletesWithoutALayoutUpdate) {
 }
 
 TEST_P(MinEpochTest, IdleLogNeedsNoLayoutUpdate) {
-  ASSERT_OK(first_host.run(first_host.group->detach()));
+  ASSERT_OK(first_host.run(first_host.group->detach_disks()));
   wire::LogLayout& idle_log = *layout.mutable_disks(0)->mutable_overlay()->mutable_logs(1);
   idle_log = storage.create_log({3, 4, 5});
   ASSERT_OK(acquire_group(second_host));
@@ -176,7 +163,7 @@ TEST_P(MinEpochTest, IdleLogNeedsNoLayoutUpdate) {
 }
 
 TEST_P(MinEpochTest, RestartedOwnerReacquiresAboveTheMinimum) {
-  const uint64_t epoch = first_host.group->get_epoch();
+  const Epoch epoch = first_host.group->get_epoch();
   const wire::LogCheckpoints checkpoints = first_host.group->list_checkpoints();
   const wire::GroupLayout old_layout = layout;
   first_host.restart_process();
@@ -196,7 +183,7 @@ TEST_P(MinEpochTest, OwnerSendsNoRecordBelowTheMinimum) {
   partition_servers(first_host, {0, 1});
   const uint64_t last_sequence = get_replica_state(5, get_log()).last().sequence();
   first_host.start_write(0, 2);
-  const Future<Result<>> detachment = first_host.start(first_host.group->detach());
+  const Future<Result<>> detachment = first_host.start(first_host.group->detach_disks());
   simulation.run_for(20s);
   EXPECT_EQ(get_replica_state(5, get_log()).last().sequence(), last_sequence);
 
@@ -210,7 +197,7 @@ TEST_P(MinEpochTest, LaterReplacementKeepsTheEpoch) {
   recover_log();
   ASSERT_OK(first_host.write_block(0, 2));
   simulation.run_for(2s);
-  const uint64_t epoch = first_host.group->get_epoch();
+  const Epoch epoch = first_host.group->get_epoch();
   for (const auto& [old_index, new_index] : {std::pair(5, 8), std::pair(6, 0), std::pair(7, 1)}) {
     ASSERT_OK(storage.get_admin_node().run(replace_server(get_log(), old_index, new_index)));
     ASSERT_OK(first_host.write_block(0, 3));
@@ -225,7 +212,7 @@ TEST_P(MinEpochTest, LaterReplacementKeepsTheEpoch) {
 TEST_P(MinEpochTest, TakeoverCompletesAfterARecoveryThatFollowsItsFence) {
   first_host.restart_process();
   third_host.open_group(layout);
-  const Future<Result<>> takeover = third_host.start(third_host.group->acquire(wire::OPEN_MODE_TAKEOVER));
+  const Future<Result<>> takeover = third_host.start(third_host.group->acquire_ownership(wire::OPEN_MODE_TAKEOVER));
   simulation.run_for(500ms);
   ASSERT_FALSE(takeover.is_ready());
   kill_two_members();
@@ -241,9 +228,9 @@ TEST_P(MinEpochTest, TakeoverCompletesAfterARecoveryThatFollowsItsFence) {
 
 // The attach has probed the log, and its later requests to the one remaining member are delayed.
 TEST_P(MinEpochTest, AttachCompletesAfterARecoveryThatFollowsItsElection) {
-  ASSERT_OK(first_host.run(first_host.group->detach()));
+  ASSERT_OK(first_host.run(first_host.group->detach_disks()));
   third_host.open_group(layout);
-  const Future<Result<>> attach = third_host.start(third_host.group->acquire(wire::OPEN_MODE_ACQUIRE));
+  const Future<Result<>> attach = third_host.start(third_host.group->acquire_ownership(wire::OPEN_MODE_ACQUIRE));
   ASSERT_TRUE(simulation.run_until([&] { return third_host.group->get_epoch() != 0; }, 1s));
   partition_servers(third_host, {5});
   kill_two_members();

@@ -7,14 +7,8 @@ namespace handoff::replication {
 namespace {
 
 // Hosts write back to servers 0 to 2, of which 2 is slow. Each commit of a bystander needs that server.
-<<<<<<< released
 // The parameter is the seed.
 class SlowReplicaTest : public testing::TestWithParam<uint64_t>, protected ReplicationCluster {
-||||||| 3101ec1
-class SlowReplicaTest : public testing::Test, protected ReplicationCluster {
-=======
-class SlowReplicaTest : public testing::TestWithParam<uint64_t>, protected ReplicationCluster {
->>>>>>> f59c5a9
  protected:
   static constexpr size_t kHostCount = 16;
   static constexpr uint64_t kBlocksPerHost = 2 * kMiB / kBlockSize;
@@ -128,15 +122,9 @@ TEST_P(SlowReplicaTest, BacklogBecomesUrgentWhenAnotherDeviceStalls) {
   EXPECT_OK(hosts_.back().write_block(0, 2, 850ms));
 }
 
-<<<<<<< released
-INSTANTIATE_TEST_SUITE_P(Seeds, SlowReplicaTest, testing::Range<uint64_t>(1, 17),
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowReplicaTest, testing::ValuesIn(sim::list_seeds(16)),
                          testing::PrintToStringParamName());
 
-||||||| 3101ec1
-=======
-INSTANTIATE_TEST_SUITE_P(Seeds, SlowReplicaTest, testing::ValuesIn(sim::list_seeds(8)));
-
->>>>>>> f59c5a9
 TEST(PacingTest, WritebackKeepsSlowHealthyReplicaCurrent) {
   ReplicationCluster cluster;
   cluster.storage.get_node(2).get_disk().get_options().bytes_per_second = 100 * kMiB;

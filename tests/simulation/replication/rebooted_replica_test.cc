@@ -67,8 +67,8 @@ TEST_F(RebootedReplicaTest, DeposedOwnerNeitherServesNorCommitsAfterARollback) {
 TEST_F(RebootedReplicaTest, SourceInDoubtDoesNotReacquireAfterARollback) {
   start_controller_confirmations(first_host);
   ASSERT_OK_AND_ASSIGN(const auto release, release_group(first_host, second_host));
-  roll_back_change_of_owner([&] { return second_host.run(second_host.group->resume_released(release)); });
-  const auto outcome = first_host.start(first_host.group->resolve_in_doubt());
+  roll_back_change_of_owner([&] { return second_host.run(second_host.group->get_destination().resume_released(release)); });
+  const auto outcome = first_host.start(first_host.group->get_source().resolve_in_doubt());
 
   EXPECT_FALSE(simulation.run_until([&] { return outcome.is_ready(); }, 1min));
   expect_unconfirmed_replicas(0);
@@ -116,20 +116,20 @@ TEST_F(RebootedReplicaTest, AbortCompletesOnTwoServersAfterAReboot) {
   second_host.restart_process();
   reboot_server(1);
 
-  ASSERT_OK(first_host.run(first_host.group->abort_release(), 4s));
+  ASSERT_OK(first_host.run(first_host.group->get_source().abort_release(), 4s));
   EXPECT_EQ(first_host.read_block(0).value(), 1);
   EXPECT_OK(first_host.write_block(0, 2));
 }
 
 TEST_F(RebootedReplicaTest, ReleaseCarriesTheWitnessesOfTheFinalFlush) {
   second_host.open_group(layout);
-  ASSERT_OK(second_host.run(second_host.group->connect()));
+  ASSERT_OK(second_host.run(second_host.group->connect_logs()));
   sim::Node& server = storage.get_node(0);
   simulation.get_topology().partition_nodes({&server}, {&second_host.node, &storage.get_node(1)});
   storage.get_node(2).kill();
   const sim::DiskSnapshot snapshot = server.get_disk().take_snapshot();
   ASSERT_OK(first_host.write_block(0, 2));
-  ASSERT_OK_AND_ASSIGN(const auto release, first_host.run(first_host.group->release(kMigrationId, "host-2")));
+  ASSERT_OK_AND_ASSIGN(const auto release, first_host.run(first_host.group->get_source().release_ownership(kMigrationId, "host-2")));
   first_host.restart_process();
   server.cut_power();
   server.get_disk().restore_snapshot(snapshot);
@@ -138,7 +138,7 @@ TEST_F(RebootedReplicaTest, ReleaseCarriesTheWitnessesOfTheFinalFlush) {
   storage.get_node(2).restart();
   storage.restart_server(0);
 
-  second_host.start(second_host.group->resume_released(release));
+  second_host.start(second_host.group->get_destination().resume_released(release));
   simulation.run_for(10s);
   reset_connections(storage.get_admin_node());
   simulation.run_for(10ms);

@@ -38,6 +38,7 @@ void Host::restart_process() {
   node.restart();
   node.call([&] {
     group.reset();
+    two_step_destination.reset();
     pool =
         std::make_unique<StoragePool>(node.get_runtime(), node.get_name(), kDefaultMaxReplicaWait, platform);
   });
@@ -108,6 +109,15 @@ Result<wire::Release> ReplicationCluster::release_group(Host& source, Host& dest
 Result<> ReplicationCluster::complete_handoff(Host& source, Host& destination) {
   ASSIGN_OR_RETURN(const wire::Release release, release_group(source, destination));
   return destination.run(destination.group->get_destination().resume_released(release));
+}
+
+Result<> ReplicationCluster::prepare_handoff(Host& source, Host& destination) {
+  ASSIGN_OR_RETURN(const wire::Release release, release_group(source, destination));
+  destination.node.call([&] {
+    destination.two_step_destination =
+        std::make_unique<TwoStepDestination>(*destination.pool, destination.group->get_layout(), release);
+  });
+  return destination.run(destination.two_step_destination->commit_prepared_record());
 }
 
 void ReplicationCluster::partition_servers(Host& host, const std::vector<size_t>& server_indexes) {
@@ -197,6 +207,26 @@ void AttachedGroupTest::SetUp() {
   ASSERT_OK(first_host.write_block(0, 1));
   // New replicas assume that a lease is outstanding.
   simulation.run_for(wire::kLeaseDuration + 100ms);
+}
+
+Result<> HandoffProtocolTest::start_handoff() {
+  if (GetParam() == HandoffProtocol::kTwoSteps) {
+    return prepare_handoff(first_host, second_host);
+  }
+  ASSIGN_OR_RETURN(release_, release_group(first_host, second_host));
+  return {};
+}
+
+Task<Result<>> HandoffProtocolTest::resume_destination() {
+  return GetParam() == HandoffProtocol::kTwoSteps
+             ? second_host.two_step_destination->commit_record(wire::OWNERSHIP_STATE_RESUMED)
+             : second_host.group->get_destination().resume_released(release_);
+}
+
+Task<Result<>> HandoffProtocolTest::abort_destination() {
+  return GetParam() == HandoffProtocol::kTwoSteps
+             ? second_host.two_step_destination->commit_record(wire::OWNERSHIP_STATE_SURRENDERED)
+             : second_host.group->get_destination().abort_acquisition();
 }
 
 }  // namespace handoff::replication

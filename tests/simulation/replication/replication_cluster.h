@@ -6,6 +6,7 @@
 #include "ownership/ownership_group.h"
 #include "protocol/limits.h"
 #include "replication/repair/repair.h"
+#include "tests/simulation/replication/two_step_destination.h"
 #include "tests/support/cluster/simulated_storage.h"
 #include "tests/support/guards/removable_guards.h"
 #include "tests/support/simulator/assertions.h"
@@ -62,6 +63,7 @@ struct Host {
   wire::Platform platform = wire::PLATFORM_PHYSICAL;
   std::unique_ptr<StoragePool> pool;
   std::unique_ptr<OwnershipGroup> group;
+  std::unique_ptr<TwoStepDestination> two_step_destination;
 };
 
 // Storage servers, three hosts, and a group of one disk with two data logs. All logs are on servers 0 to 2.
@@ -75,6 +77,8 @@ struct ReplicationCluster {
   // The steps of a handoff up to the release, and up to RESUMED.
   Result<wire::Release> release_group(Host& source, Host& destination);
   Result<> complete_handoff(Host& source, Host& destination);
+  // Releases, and commits the PREPARED record of destination.two_step_destination.
+  Result<> prepare_handoff(Host& source, Host& destination);
 
   void partition_servers(Host& host, const std::vector<size_t>& server_indexes);
   // An idle connection to a server that lost power would otherwise fail on its next use.
@@ -115,5 +119,27 @@ class AttachedGroupTest : public testing::Test, protected ReplicationCluster {
 
   void SetUp() override;
 };
+
+enum class HandoffProtocol { kOneStep, kTwoSteps };
+
+inline void PrintTo(HandoffProtocol protocol, std::ostream* stream) {
+  *stream << (protocol == HandoffProtocol::kOneStep ? "OneStep" : "TwoSteps");
+}
+
+// For what a source does with the records of either kind of destination.
+class HandoffProtocolTest : public AttachedGroupTest, public testing::WithParamInterface<HandoffProtocol> {
+ protected:
+  // Releases the group of first_host to second_host, which is then ready to write its RESUMED record.
+  Result<> start_handoff();
+  // These run on second_host.
+  Task<Result<>> resume_destination();
+  Task<Result<>> abort_destination();
+
+ private:
+  wire::Release release_;
+};
+
+#define INSTANTIATE_FOR_HANDOFF_PROTOCOLS(suite) \
+  INSTANTIATE_TEST_SUITE_P(, suite, testing::Values(HandoffProtocol::kOneStep, HandoffProtocol::kTwoSteps), testing::PrintToStringParamName())
 
 }  // namespace handoff::replication

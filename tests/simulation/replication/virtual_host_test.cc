@@ -47,7 +47,7 @@ TEST_F(VirtualHostTest, AnswerToAHeartbeatFromBeforeThePauseConfirmsNoLaterReque
 TEST_F(VirtualHostTest, RetainedLeaseConfirmsNoRequest) {
   ASSERT_OK(prepare_handoff(first_host, second_host));
   simulation.get_topology().isolate_node(first_host.node);
-  first_host.start(first_host.group->abort_release());
+  first_host.start(first_host.group->get_source().abort_release());
   const Future<Result<>> request = first_host.start(confirm_request(*first_host.group));
   EXPECT_FALSE(simulation.run_until([&] { return request.is_ready(); }, 1s));
   ASSERT_TRUE(first_host.can_serve());

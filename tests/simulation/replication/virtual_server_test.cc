@@ -52,7 +52,7 @@ class VirtualServerTest : public AttachedGroupTest {
   Result<wire::Membership> replace_second_server(repair::ReadEvidence read_evidence = nullptr) {
     wire::LogLayout& log = *list_logs()[1];
     return storage.get_admin_node().run(repair::replace_member(
-        storage.get_admin_pool(), log, storage.get_server(1).server_id(), storage.get_server(3),
+        storage.get_admin_pool(), log, ServerId(storage.get_server(1).server_id()), storage.get_server(3),
         create_membership_store(log), /*salvage_sectors=*/nullptr, std::move(read_evidence)));
   }
   static repair::ReadEvidence create_owner_evidence(const wire::LogPosition& end) {
@@ -108,7 +108,7 @@ TEST_F(VirtualServerTest, TakeoverOnTwoServersSucceedsOnceTheThirdIsDeclaredLost
 
 TEST_F(VirtualServerTest, KnownEndAllowsOneAttachOnTwoServers) {
   storage.get_node(2).kill();
-  ASSERT_OK(first_host.run(first_host.group->detach()));
+  ASSERT_OK(first_host.run(first_host.group->detach_disks()));
   EXPECT_ERROR(acquire_group(second_host), ErrorCode::kUnavailable);
 
   record_known_ends(0);
@@ -122,7 +122,7 @@ TEST_F(VirtualServerTest, KnownEndAllowsOneAttachOnTwoServers) {
 TEST_F(VirtualServerTest, AttachWaitsIfBothVotersLackTheKnownEnd) {
   hide_by_revert([&] {
     ASSERT_OK(first_host.write_block(0, 2));
-    ASSERT_OK(first_host.run(first_host.group->detach()));
+    ASSERT_OK(first_host.run(first_host.group->detach_disks()));
     record_known_ends(1);
   });
 
@@ -137,7 +137,7 @@ TEST_F(VirtualServerTest, AttachWaitsIfBothVotersLackTheKnownEnd) {
 }
 
 TEST_F(VirtualServerTest, KnownEndOfADelayedAttachCountsForNothingAfterAnotherAcquisition) {
-  ASSERT_OK(first_host.run(first_host.group->detach()));
+  ASSERT_OK(first_host.run(first_host.group->detach_disks()));
   const wire::GroupLayout plain_layout = layout;
   record_known_ends(0);
   const wire::GroupLayout delayed_layout = std::exchange(layout, plain_layout);
@@ -148,11 +148,11 @@ TEST_F(VirtualServerTest, KnownEndOfADelayedAttachCountsForNothingAfterAnotherAc
   storage.get_node(1).freeze();
 
   third_host.open_group(delayed_layout);
-  EXPECT_ERROR(third_host.run(third_host.group->acquire(wire::OPEN_MODE_ACQUIRE)), ErrorCode::kUnavailable);
+  EXPECT_ERROR(third_host.run(third_host.group->acquire_ownership(wire::OPEN_MODE_ACQUIRE)), ErrorCode::kUnavailable);
 }
 
 TEST_F(VirtualServerTest, KnownEndOfAnAttachMakesNoUnconfirmedVoteCount) {
-  ASSERT_OK(first_host.run(first_host.group->detach()));
+  ASSERT_OK(first_host.run(first_host.group->detach_disks()));
   record_known_ends(0);
   storage.get_node(1).kill();
   storage.get_node(0).cut_power();
@@ -164,21 +164,21 @@ TEST_F(VirtualServerTest, KnownEndOfAnAttachMakesNoUnconfirmedVoteCount) {
 TEST_F(VirtualServerTest, IncomingGroupKnowsNoEndForATakeover) {
   hide_last_write();
   second_host.open_group(layout);
-  ASSERT_OK(second_host.run(second_host.group->connect()));
+  ASSERT_OK(second_host.run(second_host.group->connect_logs()));
 
-  EXPECT_ERROR(second_host.run(second_host.group->acquire(wire::OPEN_MODE_TAKEOVER)),
+  EXPECT_ERROR(second_host.run(second_host.group->acquire_ownership(wire::OPEN_MODE_TAKEOVER)),
                ErrorCode::kUnavailable);
 }
 
 TEST_F(VirtualServerTest, OwnerAbortsHandsOffAndRestartsOnTwoServers) {
   storage.get_node(2).kill();
-  ASSERT_OK(prepare_handoff(first_host, second_host));
-  ASSERT_OK(first_host.run(first_host.group->abort_release()));
+  ASSERT_OK(release_group(first_host, second_host));
+  ASSERT_OK(first_host.run(first_host.group->get_source().abort_release()));
   ASSERT_OK(first_host.write_block(0, 2));
   ASSERT_OK(complete_handoff(first_host, third_host));
   ASSERT_OK(third_host.write_block(1, 3));
 
-  const uint64_t epoch = third_host.group->get_epoch();
+  const Epoch epoch = third_host.group->get_epoch();
   const wire::LogCheckpoints checkpoints = third_host.group->list_checkpoints();
   third_host.restart_process();
   third_host.open_group(layout);
@@ -188,16 +188,16 @@ TEST_F(VirtualServerTest, OwnerAbortsHandsOffAndRestartsOnTwoServers) {
 }
 
 TEST_F(VirtualServerTest, SourceInDoubtDoesNotResumeAfterARevertHasErasedTheDestinationsRecord) {
-  ASSERT_OK(prepare_handoff(first_host, second_host));
+  ASSERT_OK_AND_ASSIGN(const wire::Release release, release_group(first_host, second_host));
   simulation.get_topology().isolate_node(first_host.node);
   hide_by_revert([&] {
-    ASSERT_OK(second_host.run(second_host.group->record_resumed()));
+    ASSERT_OK(second_host.run(second_host.group->get_destination().resume_released(release)));
     simulation.run_for(100ms);
     second_host.node.freeze();
   });
   heal_and_drop_traffic(first_host);
 
-  const Future<InDoubtOutcome> outcome = first_host.start(first_host.group->resolve_in_doubt());
+  const Future<InDoubtOutcome> outcome = first_host.start(first_host.group->get_source().resolve_in_doubt());
   EXPECT_FALSE(simulation.run_until([&] { return outcome.is_ready() || first_host.can_serve(); }, 20s));
   storage.get_node(1).thaw();
   EXPECT_EQ(first_host.node.run(outcome.wait()), InDoubtOutcome::kDestinationResumed);
@@ -206,7 +206,7 @@ TEST_F(VirtualServerTest, SourceInDoubtDoesNotResumeAfterARevertHasErasedTheDest
 TEST_F(VirtualServerTest, OwnerDoesNotSupersedeATakeoverWhoseRecordsARevertHasErased) {
   simulation.get_topology().isolate_node(first_host.node);
   second_host.open_group(layout);
-  const Future<Result<>> takeover = second_host.start(second_host.group->acquire(wire::OPEN_MODE_TAKEOVER));
+  const Future<Result<>> takeover = second_host.start(second_host.group->acquire_ownership(wire::OPEN_MODE_TAKEOVER));
   // All three have accepted the fence, and the takeover waits for the lease.
   simulation.run_for(1s);
   hide_by_revert([&] {
@@ -269,7 +269,7 @@ TEST_F(VirtualServerTest, MemberThatWasRevertedToALearnerGetsThePromiseAgain) {
   wire::LogLayout& log = *layout.mutable_ownership_log();
   const repair::ReplicaCaller caller(storage.get_admin_pool(), log);
   sim::Node& admin = storage.get_admin_node();
-  const uint64_t promised_epoch = first_host.group->get_epoch() + 3;
+  const Epoch promised_epoch = first_host.group->get_epoch() + 3;
   crash_host(first_host);
   ASSERT_OK(admin.run(caller.create_replica(storage.get_server(3), log.membership())));
   const sim::MachineSnapshot snapshot(storage, 3);
