@@ -33,7 +33,7 @@ OverlayGaps OverlayCache::read_cached(ByteRange range, const ReadTarget& target)
   return gaps;
 }
 
-PendingReads OverlayCache::start_read(const RangeList& unknown, bool is_counted) {
+PendingReads OverlayCache::start_read(const RangeList& unknown, ReadAccounting accounting) {
   PendingReads pending;
   join_fills(unknown, store_.get_geometry().size, pending, [&](ByteRange needed, ByteRange fill_range) {
     auto fill = std::ranges::find_if(fills_, [&](const Fill& candidate) {
@@ -43,7 +43,7 @@ PendingReads OverlayCache::start_read(const RangeList& unknown, bool is_counted)
     if (fill == fills_.end()) {
       fill = register_fill(get_aligned_prefix(fill_range, kMaxFillSize));
       fill->result.emplace();
-      scope_.spawn(run_fill(fill, is_counted));
+      scope_.spawn(run_fill(fill, accounting));
     }
     return PendingRead{intersect_ranges(needed, fill->range), *fill->result};
   });
@@ -69,24 +69,24 @@ OverlayCache::FillIterator OverlayCache::register_fill(ByteRange range) {
   return fill;
 }
 
-Task<> OverlayCache::run_fill(FillIterator fill, bool is_counted) {
+Task<> OverlayCache::run_fill(FillIterator fill, ReadAccounting accounting) {
   FillResult result = co_await read_from_storage(store_, fill->range);
   if (result) {
     shard_.get_counters().overlay_storage_read_bytes += result->data.size();
-    install_fill(*fill, *result, is_counted);
+    install_fill(*fill, *result, accounting);
   }
   fill->result->set_value(std::move(result));
   fills_.erase(fill);
 }
 
 void OverlayCache::install_fill(const Fill& fill, const replication::VolumeContents& contents,
-                                bool is_counted) {
+                                ReadAccounting accounting) {
   visit_extents(
       contents.extents, contents.data.data(), fill.range, [&](Extent extent, const std::byte* data) {
         for (const ByteRange part : fill.outdated.find_gaps(extent.range)) {
           if (extent.kind == ExtentKind::kData) {
             BlockList& free_blocks = shard_.reserve_blocks(count_blocks(part));
-            table_->fill_range(part, data + (part.offset - extent.range.offset), is_counted, free_blocks);
+            table_->fill_range(part, data + (part.offset - extent.range.offset), accounting, free_blocks);
           } else if (!allocation_map_.find_gaps(part).empty()) {
             add_hole({part, extent.kind});
             start_map_fill(part.offset);

@@ -39,7 +39,7 @@ class OverlayCache {
   // Copies the cached data of `range` to `target`.
   OverlayGaps read_cached(ByteRange range, const ReadTarget& target);
   // Joins or starts fills. Precondition: `unknown` is from read_cached, with no suspension in between.
-  PendingReads start_read(const RangeList& unknown, bool is_counted);
+  PendingReads start_read(const RangeList& unknown, ReadAccounting accounting);
   // Returns at most max_count contiguous extents of the committed state, for a non-empty prefix of `range`.
   Task<Result<std::vector<Extent>>> read_allocation(ByteRange range, size_t max_count);
 
@@ -68,8 +68,8 @@ class OverlayCache {
   using FillIterator = std::list<Fill>::iterator;
 
   FillIterator register_fill(ByteRange range);
-  Task<> run_fill(FillIterator fill, bool is_counted);
-  void install_fill(const Fill& fill, const replication::VolumeContents& contents, bool is_counted);
+  Task<> run_fill(FillIterator fill, ReadAccounting accounting);
+  void install_fill(const Fill& fill, const replication::VolumeContents& contents, ReadAccounting accounting);
   void start_map_fill(uint64_t offset);
   Task<> run_map_fill(FillIterator fill);
   void mark_outdated(std::span<const Extent> extents);

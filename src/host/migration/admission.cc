@@ -251,8 +251,9 @@ std::string Admission::find_pause_blocking_reason(Duration budget, std::optional
         "the guest's queued disk requests would need about {} of the pause deadline of {}; use a longer "
         "--pause-deadline{}: request_count={}",
         format_duration(queue->duration), format_duration(pause_deadline_),
-        queue->can_be_saved ? ""
-                            : ", or stop and start the VM, whose QEMU process an earlier release started",
+        queue->can_be_saved
+            ? ""
+            : ", or stop and start the VM without ioeventfd, which keeps QEMU from saving them",
         queue->request_count);
   }
   const Duration round_trip_time = cache_sender_.get_round_trip_time();

@@ -40,18 +40,12 @@ Task<Result<Response>> DestinationClient::call_destination(const rpc::Method<Req
 
 Task<Result<>> DestinationClient::prepare_handoff(wire::PrepareRequest request) {
   request.set_migration_id(id_.migration_id());
-  const bool has_machine = request.vm().qemu().machine().has_boot() && !request.is_external();
   const Duration timeout = wire::get_prepare_timeout(request) + kRequestTimeout;
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await call_destination(wire::kPrepareHandoff, std::move(request), timeout));
   id_ = response.id();
   is_network_pending_ = response.is_network_pending();
   memory_channel_count_ = response.memory_channel_count();
-  if (has_machine && !response.has_machine()) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "destination {}: its handoff-host is too old to keep the VM's hardware",
-                         client_.get_endpoint().expected_peer.name);
-  }
   co_return {};
 }
 

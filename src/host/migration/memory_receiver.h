@@ -21,7 +21,7 @@ class MemoryReceiver {
   Task<Result<>> set_listener(hypervisor::MemoryListener listener, uint32_t max_channel_count);
   // Precondition: the ChannelHeader of `stream` has been read.
   Result<> add_channel(std::unique_ptr<Stream> stream);
-  // Fails unless the source is of version 0.1.
+  // Fails unless the source is of version 0.2.
   Result<std::shared_ptr<MemoryTunnel>> get_tunnel() const;
 
  private:

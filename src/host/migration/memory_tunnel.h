@@ -5,7 +5,7 @@
 
 namespace handoff::migration {
 
-// Connects the RPCs in which a source of version 0.1 sends memory to the incoming QEMU.
+// Connects the RPCs in which a source of version 0.2 sends memory to the incoming QEMU.
 // It must outlive its calls.
 class MemoryTunnel {
  public:

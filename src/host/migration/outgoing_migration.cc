@@ -344,7 +344,7 @@ Task<OutgoingMigration::Decision> OutgoingMigration::commit_or_revoke() {
   if (decision.outcome != wire::MIGRATION_OUTCOME_PENDING) {
     co_return decision;
   }
-  // The destination has just answered, so it can probably be told to give up, which needs no storage.
+  // The destination has just answered, so it probably accepts a revocation, which needs no storage.
   if (attachment_.get_ownership().get_source().can_revoke_commit() && co_await revoke_commit()) {
     attachment_.get_ownership().get_source().record_commit_revocation();
     co_return Decision{wire::MIGRATION_OUTCOME_ABORTED,
@@ -356,13 +356,14 @@ Task<OutgoingMigration::Decision> OutgoingMigration::commit_or_revoke() {
   co_return co_await wait_for_commit_outcome(get_time() + pause_deadline);
 }
 
-// Storage is not consulted meanwhile: it may show the RESUMED record of a destination that has given up.
+// Storage is not consulted meanwhile: it may show the RESUMED record of a destination that has aborted.
 Task<bool> OutgoingMigration::revoke_commit() {
   for (TimePoint deadline = get_time() + kRevocationTimeout; get_time() < deadline;) {
     if (const Result<bool> is_revoked = co_await destination_.revoke_commit()) {
       co_return *is_revoked;
     }
-    // The destination's silence is no evidence of its failure while the source itself is partitioned.
+    // An unanswered request is no evidence of the destination's failure while the source itself is
+    // partitioned.
     if (!attachment_.get_ownership().get_commit_probe().check_quorum_health()) {
       deadline = get_time() + kRevocationTimeout;
     }

@@ -2,6 +2,7 @@
 
 #include "host/attachment/attachment.h"
 #include "host/migration/destination_client.h"
+#include "host/migration/queue_model.h"
 
 namespace handoff::migration {
 
@@ -29,6 +30,7 @@ class QueueEstimator {
   Duration get_saved_request_duration() const { return saved_request_duration_; }
 
  private:
+  DiskCounters read_counters(size_t disk_index) const;
   Task<> sample_queue();
   Task<> measure_link_if_requested();
   Task<> measure_link();

@@ -73,13 +73,7 @@ TEST_F(ThrottleTest, ConvergenceObeysItsRateLimitAndDoesNotDelayASlowWriter) {
   TestDisk disk(large_host, other_volume);
   ASSERT_OK(disk.write_version({0, 16 * kMiB}, 1));
   start_guest(disk, {.storage_bytes_per_second = 0, .think_time = 10ms});
-<<<<<<< released
-  disk.disk.start_convergence(std::make_shared<TokenBucket>(8 * kMiB, 80 * kKiB));
-||||||| 3101ec1
-  disk.disk.start_convergence(8 * kMiB);
-=======
   disk.disk.start_convergence(std::make_shared<BandwidthLimiter>(8 * kMiB));
->>>>>>> f59c5a9
   simulation.run_for(1s);
   const WritebackStatus status = disk.disk.get_writeback_status();
   EXPECT_NEAR(status.writeback_bytes_per_second, 8 * kMiB, 0.5 * kMiB);
@@ -113,7 +107,6 @@ TEST_F(ThrottleTest, OutstandingWritesAddNothingToTheFinalFlush) {
   EXPECT_LE(disk.disk.get_writeback_status().dirty_bytes, 4 * kMiB);
 }
 
-<<<<<<< released
 TEST_F(ThrottleTest, LargeWritesAtTheDirtyLimitConverge) {
   TestHost limited_host = create_host({.max_dirty_bytes_per_disk = 32 * kMiB});
   TestDisk disk(limited_host, other_volume);
@@ -123,8 +116,6 @@ TEST_F(ThrottleTest, LargeWritesAtTheDirtyLimitConverge) {
   EXPECT_LT(wait_for_convergence(disk), 20s);
 }
 
-||||||| 3101ec1
-=======
 TEST_F(ThrottleTest, ReleasesTheHeldRepliesAndThrottlesLaterWrites) {
   TestDisk disk(large_host, other_volume);
   start_guest(
@@ -228,7 +219,6 @@ TEST_F(ThrottleTest, ConvergedWriterDoesNotWaitForAFinalPass) {
   EXPECT_LE(disk.disk.get_writeback_status().dirty_bytes, 256 * kKiB);
 }
 
->>>>>>> f59c5a9
 class ConvergenceTest : public ThrottleTest, public testing::WithParamInterface<Workload> {};
 
 TEST_P(ConvergenceTest, FastWriterConvergesStaysConvergedAndRecoversItsSpeed) {

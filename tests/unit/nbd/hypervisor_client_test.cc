@@ -76,6 +76,18 @@ TEST_F(HypervisorClientTest, InterruptionFailsOnlyTheHypervisorEvenIfAnotherClie
   EXPECT_OK(simulation.run(other_result.wait()));
 }
 
+TEST_F(HypervisorClientTest, HypervisorKeepsItsDeviceAfterTheConnectionsAreClosed) {
+  // The next connection comes from this process.
+  shared_server.set_hypervisor("disk", /*process_id=*/3, hypervisor_device);
+  shared_server.close_connections("disk");
+  hypervisor = simulation.run(connect_to_uri(network, format_uri({"disk", "/shared.sock"}))).value();
+  const Future<Result<>> result = start_write(*hypervisor, kBlockSize);
+  EXPECT_EQ(hypervisor_device->in_flight_write_count, 1);
+
+  shared_server.fail_hypervisor_requests("disk", RequestKind::kWrite, {ErrorCode::kIoError, "interrupted"});
+  EXPECT_ERROR(simulation.run(result.wait()), ErrorCode::kIoError);
+}
+
 TEST_F(HypervisorClientTest, HypervisorHasItsOwnLimitOfBytesInFlight) {
   start_write(*hypervisor, kOptions.max_in_flight_bytes);
   start_write(*hypervisor, kBlockSize);

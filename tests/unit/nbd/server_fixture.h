@@ -34,9 +34,9 @@ struct InstrumentedDevice final : sim::MemoryBlockDevice {
     return MemoryBlockDevice::flush();
   }
 
-  Task<Result<std::vector<Extent>>> get_block_status(ByteRange range) override {
+  Task<Result<std::vector<Extent>>> get_block_status(ByteRange range, StatusScope scope) override {
     ++block_status_count;
-    return MemoryBlockDevice::get_block_status(range);
+    return MemoryBlockDevice::get_block_status(range, scope);
   }
 
   Duration write_delay{};

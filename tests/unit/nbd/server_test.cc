@@ -276,7 +276,8 @@ TEST_F(NbdServerTest, BlockStatusRequestWaitsForTheExportsByteLimit) {
   send_request({.command = kCommandRead, .length = 32 * kMiB});
   simulation.run_for(10ms);
 
-  EXPECT_ERROR(simulation.run(run_with_timeout(client->get_block_status({0, kMiB}), 1s, "block status")),
+  EXPECT_ERROR(simulation.run(run_with_timeout(client->get_block_status({0, kMiB}, StatusScope::kAllExtents),
+                                               1s, "block status")),
                ErrorCode::kTimeout);
   EXPECT_EQ(device->block_status_count, 0);
   channel.reset();

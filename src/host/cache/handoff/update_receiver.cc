@@ -125,7 +125,8 @@ bool UpdateReceiver::install_warm_data(const DecodedUpdate& update, const Buffer
   };
   const std::byte* data = payload.data();
   for (const Extent& extent : update.overlay_data) {
-    overlay_.get_table().fill_range(extent.range, data, /*is_counted=*/true, reserve_blocks(extent.range));
+    overlay_.get_table().fill_range(extent.range, data, ReadAccounting::kCounted,
+                                    reserve_blocks(extent.range));
     data += extent.range.length;
   }
   for (const Extent& extent : update.base_data) {

@@ -7,7 +7,7 @@ namespace handoff::cache {
 void BlockTable::read_range(ByteRange range, const ReadTarget& target, RangeList& missing) {
   uint64_t offset = range.offset;
   visit_blocks(range, SIZE_MAX, [&](Block& block) {
-    if (target.is_counted && block.read_count < EvictionPolicy::kMaxReadCount) {
+    if (target.accounting == ReadAccounting::kCounted && block.read_count < EvictionPolicy::kMaxReadCount) {
       ++block.read_count;
     }
     block.visit_runs(block.valid_sectors & block.get_sectors(range), [&](ByteRange run) {
@@ -19,14 +19,16 @@ void BlockTable::read_range(ByteRange range, const ReadTarget& target, RangeList
   append_range(missing, make_range(offset, range.end()));
 }
 
-void BlockTable::fill_range(ByteRange range, const std::byte* data, bool is_counted, BlockList& free_blocks) {
+void BlockTable::fill_range(ByteRange range, const std::byte* data, ReadAccounting accounting,
+                            BlockList& free_blocks) {
   uint64_t offset = align_down(range.offset, kBlockSize);
   for (auto entry = index_.lower_bound(offset); offset < range.end(); offset += kBlockSize) {
     if (entry == index_.end() || entry->first != offset) {
       if (free_blocks.empty()) {
         continue;
       }
-      entry = index_.emplace_hint(entry, offset, &create_block(offset, free_blocks, is_counted ? 1 : 0));
+      entry = index_.emplace_hint(
+          entry, offset, &create_block(offset, free_blocks, accounting == ReadAccounting::kCounted ? 1 : 0));
       policy_.insert_block(*entry->second);
     }
     Block& block = *(entry++)->second;

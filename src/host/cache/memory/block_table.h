@@ -21,7 +21,7 @@ class BlockTable {
   void read_range(ByteRange range, const ReadTarget& target, RangeList& missing);
   // Stores committed data (zeros if `data` is null) in the invalid sectors of `range`. Skips the blocks
   // for which free_blocks has no memory.
-  void fill_range(ByteRange range, const std::byte* data, bool is_counted, BlockList& free_blocks);
+  void fill_range(ByteRange range, const std::byte* data, ReadAccounting accounting, BlockList& free_blocks);
   // Returns the number of bytes that were valid. Precondition: no sector of `range` is dirty.
   uint64_t invalidate_range(ByteRange range, BlockList& free_blocks);
 

@@ -15,7 +15,11 @@ size_t hash_offset(const Block& block) {
   return hash;
 }
 
-uint16_t get_fingerprint(size_t hash, bool was_read) { return ((hash >> 48) & ~1) | 2 | (was_read ? 1 : 0); }
+// Set in an entry of the eviction history if the block had been read.
+constexpr uint16_t kReadBit = 1;
+
+// Never 0, which is an empty entry, and without kReadBit.
+uint16_t get_fingerprint(size_t hash) { return ((hash >> 48) & ~kReadBit) | 2; }
 
 }  // namespace
 
@@ -28,8 +32,8 @@ void EvictionPolicy::classify_new_block(Block& block) const {
   const uint16_t entry = eviction_history_.empty() ? 0 : eviction_history_[hash % eviction_history_.size()];
   // A read of a block that was prefetched and evicted is its first. A second prefetch belongs to another
   // scan.
-  block.is_in_main_queue = entry == get_fingerprint(hash, /*was_read=*/true) ||
-                           (entry == get_fingerprint(hash, /*was_read=*/false) && block.read_count == 0);
+  block.is_in_main_queue = entry == (get_fingerprint(hash) | kReadBit) ||
+                           (entry == get_fingerprint(hash) && block.read_count == 0);
 }
 
 Block& EvictionPolicy::remove_victim() {
@@ -70,7 +74,8 @@ void EvictionPolicy::record_eviction(const Block& block) {
     eviction_history_ = std::vector<uint16_t>(target_size);
   }
   const size_t hash = hash_offset(block);
-  eviction_history_[hash % eviction_history_.size()] = get_fingerprint(hash, block.read_count > 0);
+  eviction_history_[hash % eviction_history_.size()] =
+      get_fingerprint(hash) | (block.read_count > 0 ? kReadBit : 0);
 }
 
 }  // namespace handoff::cache

@@ -16,13 +16,15 @@ inline void copy_or_zero(std::byte* destination, const std::byte* source, size_t
   }
 }
 
+// Whether a read increments Block::read_count.
+enum class ReadAccounting { kUncounted, kCounted };
+
 // The destination of a read. The default value discards the data, for readahead and lookups.
 struct ReadTarget {
   // The disk offset of data[0].
   uint64_t offset = 0;
   std::byte* data = nullptr;
-  // Whether the read increments Block::read_count.
-  bool is_counted = false;
+  ReadAccounting accounting = ReadAccounting::kUncounted;
 
   // A null `source` stands for zeros.
   void store_range(ByteRange range, const std::byte* source) const {

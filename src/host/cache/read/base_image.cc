@@ -24,14 +24,14 @@ void BaseImage::read_cached(ByteRange range, const ReadTarget& target, RangeList
 }
 
 void BaseImage::start_read(ByteRange range, const ReadTarget& target, PendingReads& pending) {
-  if (target.is_counted) {
+  if (target.accounting == ReadAccounting::kCounted) {
     record_use(range);
   }
   shard_.get_base_layer().start_read(shard_, fills_, image_, range, target, pending);
 }
 
 void BaseImage::fill_range(ByteRange range, const std::byte* data, BlockList& free_blocks) {
-  shard_.get_base_layer().fill_range(image_, range, data, /*is_counted=*/true, free_blocks);
+  shard_.get_base_layer().fill_range(image_, range, data, ReadAccounting::kCounted, free_blocks);
 }
 
 Task<Result<std::vector<Extent>>> BaseImage::read_allocation(ByteRange range, size_t max_count) {

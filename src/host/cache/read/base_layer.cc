@@ -80,7 +80,7 @@ void BaseLayer::start_read(CacheShard& shard, TaskScope& scope, const Image& ima
         }
         fill = stripe.fills.insert(fill, Fill{image.address, fill_range});
         auto completion = std::make_unique<FillCompletion>(stripe, fill);
-        scope.spawn(run_fill(shard, image, target.is_counted, std::move(completion)));
+        scope.spawn(run_fill(shard, image, target.accounting, std::move(completion)));
       }
       PendingRead read{intersect_ranges(needed, fill->range)};
       fill->waiters.emplace_back(&shard.get_runtime(), read.result);
@@ -89,7 +89,7 @@ void BaseLayer::start_read(CacheShard& shard, TaskScope& scope, const Image& ima
   }
 }
 
-Task<> BaseLayer::run_fill(CacheShard& shard, Image image, bool is_counted,
+Task<> BaseLayer::run_fill(CacheShard& shard, Image image, ReadAccounting accounting,
                            std::unique_ptr<FillCompletion> completion) {
   const ByteRange range = completion->fill->range;
   const FillResult& result = completion->result.emplace(co_await read_from_storage(*image.store, range));
@@ -97,20 +97,20 @@ Task<> BaseLayer::run_fill(CacheShard& shard, Image image, bool is_counted,
     shard.get_counters().base_storage_read_bytes += result->data.size();
     BlockList& free_blocks = shard.reserve_blocks(count_blocks(range));
     visit_extents(result->extents, result->data.data(), range, [&](Extent extent, const std::byte* data) {
-      fill_range(image, extent.range, data, is_counted, free_blocks);
+      fill_range(image, extent.range, data, accounting, free_blocks);
     });
     shard.publish_memory_usage();
   }
 }
 
-void BaseLayer::fill_range(const Image& image, ByteRange range, const std::byte* data, bool is_counted,
-                           BlockList& free_blocks) {
+void BaseLayer::fill_range(const Image& image, ByteRange range, const std::byte* data,
+                           ReadAccounting accounting, BlockList& free_blocks) {
   range.offset += image.address;
   while (range.length > 0) {
     const ByteRange chunk = take_aligned_prefix(range, kChunkSize);
     Stripe& stripe = get_stripe(chunk.offset);
     const std::lock_guard lock(stripe.mutex);
-    stripe.table.fill_range(chunk, data, is_counted, free_blocks);
+    stripe.table.fill_range(chunk, data, accounting, free_blocks);
     update_block_count(stripe);
     data += data != nullptr ? chunk.length : 0;
   }

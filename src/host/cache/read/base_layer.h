@@ -36,7 +36,7 @@ class BaseLayer {
   void start_read(CacheShard& shard, TaskScope& scope, const Image& image, ByteRange range,
                   const ReadTarget& target, PendingReads& pending);
   // See BlockTable::fill_range.
-  void fill_range(const Image& image, ByteRange range, const std::byte* data, bool is_counted,
+  void fill_range(const Image& image, ByteRange range, const std::byte* data, ReadAccounting accounting,
                   BlockList& free_blocks);
 
   // Lowers get_share() by blocks that were read repeatedly. Returns false if the next victim was read only
@@ -74,7 +74,7 @@ class BaseLayer {
 
   Stripe& get_stripe(uint64_t address) { return stripes_[address / kChunkSize % kStripeCount]; }
   Stripe& select_victim_stripe();
-  Task<> run_fill(CacheShard& shard, Image image, bool is_counted,
+  Task<> run_fill(CacheShard& shard, Image image, ReadAccounting accounting,
                   std::unique_ptr<FillCompletion> completion);
   // These require the stripe's lock.
   static RangeList read_chunk(Stripe& stripe, const Image& image, ByteRange range, ReadTarget target);

@@ -79,8 +79,10 @@ Task<Result<BufferList>> DiskReader::read(ByteRange range) {
   BufferList buffers;
   buffers.push_back(Buffer::allocate(range.length));
   // A scan in units smaller than a block counts as one read of each block.
-  const bool is_counted = !decision.is_sequential || range.offset % kBlockSize == 0;
-  const ReadTarget target{range.offset, buffers.front().data(), is_counted};
+  const ReadAccounting accounting = !decision.is_sequential || range.offset % kBlockSize == 0
+                                        ? ReadAccounting::kCounted
+                                        : ReadAccounting::kUncounted;
+  const ReadTarget target{range.offset, buffers.front().data(), accounting};
 
   Misses misses = start_read(range, target);
   ++(misses.is_empty() ? counters_.read_hit_count : counters_.read_miss_count);
@@ -105,7 +107,7 @@ Task<Result<BufferList>> DiskReader::read(ByteRange range) {
 
 DiskReader::Misses DiskReader::start_read(ByteRange range, const ReadTarget& target) {
   const OverlayGaps gaps = overlay_.read_cached(range, target);
-  Misses misses{.overlay = overlay_.start_read(gaps.unknown, target.is_counted)};
+  Misses misses{.overlay = overlay_.start_read(gaps.unknown, target.accounting)};
   read_holes(gaps, target, misses.base);
   return misses;
 }
