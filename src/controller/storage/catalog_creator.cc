@@ -57,9 +57,9 @@ Task<Result<>> CatalogCreator::request_creation() {
     }
     co_return make_error(ErrorCode::kUnavailable,
                          "a new cluster needs {} storage servers that are up: registered_server_count={}",
-                         kReplicaCount, inventory_.servers.size());
+                         wire::kReplicaCount, inventory_.servers.size());
   }
-  const LogId log_id = wire::get_catalog_log_id(inventory_.cluster.cluster_id());
+  const LogId log_id{wire::get_catalog_log_id(ClusterId(inventory_.cluster.cluster_id()))};
   // An earlier leader has begun the creation if the log has a record.
   if (!inventory_.logs.contains(log_id)) {
     Search search = co_await search_servers(log_id);
@@ -122,13 +122,13 @@ Task<bool> CatalogCreator::find_unannounced_catalog() {
         co_return true;
       }
       const auto is_up = [this](const wire::StorageServer& member) {
-        const auto entry = inventory_.servers.find(member.server_id());
+        const auto entry = inventory_.servers.find(ServerId(member.server_id()));
         return entry != inventory_.servers.end() && entry->second.is_up();
       };
       empty_replica_count +=
           search.completeness && std::ranges::all_of(search.layout.membership().members(), is_up) ? 1 : 0;
     }
-    empty_replica_counts_[server.server_id()] = empty_replica_count;
+    empty_replica_counts_[ServerId(server.server_id())] = empty_replica_count;
   }
   co_return false;
 }
@@ -185,7 +185,7 @@ Result<> CatalogCreator::check_cluster_is_recorded() const {
 Task<Result<>> CatalogCreator::check_logs_are_recorded(UnrecordedLogs logs) const {
   for (const auto& [log_id, log] : logs) {
     const auto has_replica = [&](const wire::StorageServer& server) {
-      return log.holder_ids.contains(server.server_id());
+      return log.holder_ids.contains(ServerId(server.server_id()));
     };
     if (log.label.parent_case() != stored::LogLabel::PARENT_NOT_SET &&
         wire::has_quorum(log.layout.membership(), has_replica) && !co_await has_tombstone(context_, log_id)) {
@@ -200,19 +200,18 @@ Task<Result<>> CatalogCreator::check_logs_are_recorded(UnrecordedLogs logs) cons
 
 void add_catalog_log(Inventory& inventory, LogId log_id, const wire::Membership& membership) {
   inventory.add_absent_servers(membership);
-  Log& log = inventory.logs[log_id];
-  log.record.set_id(log_id);
-  log.record.set_is_catalog(true);
+  const auto record = inventory.edit_record(inventory.logs[log_id]);
+  record->set_id(log_id);
+  record->set_is_catalog(true);
   // The catalog creates its replicas itself, before any other component may act on this record.
-  log.record.set_is_created(true);
-  log.record.set_membership_number(membership.number());
+  record->set_is_created(true);
+  record->set_membership_number(membership.number());
   for (const wire::StorageServer& server : membership.members()) {
-    log.record.add_member_ids(server.server_id());
+    record->add_member_ids(server.server_id());
   }
   for (const wire::StorageServer& server : membership.next_members()) {
-    log.record.add_next_member_ids(server.server_id());
+    record->add_next_member_ids(server.server_id());
   }
-  inventory.save_log(log);
 }
 
 }  // namespace handoff::controller

@@ -10,7 +10,7 @@ CatalogRecovery::CatalogRecovery(const TermContext& context, LogManager& logs, S
       inventory_(context.inventory),
       creator_(creator),
       prefers_etcd_(prefers_etcd),
-      log_recovery_(context, logs, repair, images, catalog_.get_witness().layout().log_id()) {}
+      log_recovery_(context, logs, repair, images, LogId(catalog_.get_witness().layout().log_id())) {}
 
 Task<Result<>> CatalogRecovery::plan_recovery() {
   if (prefers_etcd_ && !catalog_.get_cache_position()) {

@@ -15,6 +15,9 @@ namespace handoff::controller {
 namespace {
 
 std::string describe_offsets(const stored::Volume& volume, LogId log_id) {
+  if (!contains_value(volume.log_ids(), log_id)) {
+    return "the space that an unfinished resize has reserved";
+  }
   if (volume.log_ids_size() == 1) {
     return "the whole disk";
   }

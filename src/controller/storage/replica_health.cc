@@ -3,6 +3,7 @@
 #include "controller/placement/failure_domains.h"
 #include "controller/placement/repair_order.h"
 #include "controller/state/layouts.h"
+#include "protocol/membership.h"
 
 namespace handoff::controller {
 

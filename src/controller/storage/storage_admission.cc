@@ -8,7 +8,7 @@ namespace {
 
 // Less than the timeout of the report that waits for it.
 constexpr Duration kIdentifyTimeout = 250ms;
-constexpr int kMaxRivalCount = 16;
+constexpr int kMaxDuplicateCount = 16;
 
 Task<Result<rpc::Reply<wire::IdentifyResponse>>> identify_process(const TermContext& context,
                                                                   const StorageServer& server) {
@@ -24,18 +24,18 @@ bool is_behind(const wire::StorageStatus& status, const wire::StorageStatus& rec
   });
 }
 
-void add_rival(Inventory& inventory, StorageServer& server, ServerId rival_id) {
-  if (!contains_value(server.record.rival_ids(), rival_id)) {
+void add_duplicate(Inventory& inventory, StorageServer& server, ServerId duplicate_id) {
+  if (!contains_value(server.record.rival_ids(), duplicate_id)) {
     const auto record = inventory.edit_record(server);
-    auto& rival_ids = *record->mutable_rival_ids();
-    if (rival_ids.size() == kMaxRivalCount) {
-      rival_ids.erase(rival_ids.begin());
+    auto& duplicate_ids = *record->mutable_rival_ids();
+    if (duplicate_ids.size() == kMaxDuplicateCount) {
+      duplicate_ids.erase(duplicate_ids.begin());
     }
-    rival_ids.Add(rival_id);
+    duplicate_ids.Add(duplicate_id);
   }
 }
 
-// Succeeds if the process of `incumbent` has ended, and the sender of `status` may take its place.
+// Succeeds if the process of `incumbent` has ended, and the sender of `status` may replace it.
 Task<Result<>> check_succession(const TermContext& context, StorageServer& incumbent,
                                 const wire::StorageStatus& status) {
   const auto reply = co_await identify_process(context, incumbent);
@@ -44,7 +44,7 @@ Task<Result<>> check_succession(const TermContext& context, StorageServer& incum
   if (reply && reply->message.server_id() == incumbent.get_id() &&
       reply->message.incarnation() != status.incarnation()) {
     if (!has_same_id) {
-      add_rival(context.inventory, incumbent, ServerId(status.server().server_id()));
+      add_duplicate(context.inventory, incumbent, ServerId(status.server().server_id()));
     }
     // A server with replicas of its own serves them until they have moved.
     co_return make_error(
@@ -55,7 +55,7 @@ Task<Result<>> check_succession(const TermContext& context, StorageServer& incum
   if (address == status.server().address() || incumbent.is_lost) {
     co_return {};
   }
-  // The incumbent may only be restarting, and must not lose its place to a known duplicate or an older copy.
+  // The incumbent may only be restarting, and must not be replaced by a known duplicate or an older copy.
   const bool is_suspect = has_same_id
                               ? is_behind(status, incumbent.record.status())
                               : contains_value(incumbent.record.rival_ids(), status.server().server_id());
@@ -96,7 +96,7 @@ Task<Result<>> check_storage_admission(const TermContext& context, const wire::S
   if (known != nullptr && !known->log_ids.empty() && !known->record.is_declared_lost() &&
       !contains_value(name_holder->record.rival_ids(), known->get_id())) {
     if (name_holder->get_descriptor().address() != sender.address()) {
-      add_rival(context.inventory, *known, name_holder->get_id());
+      add_duplicate(context.inventory, *known, name_holder->get_id());
     }
     co_return {};
   }

@@ -2,7 +2,7 @@
 
 #include "controller/state/layouts.h"
 #include "controller/storage/unrecorded_logs.h"
-#include "replication/repair/replica_calls.h"
+#include "protocol/size_record.h"
 
 namespace handoff::controller {
 namespace {
@@ -53,11 +53,27 @@ std::optional<StoredVolume> find_recorded_volume(const Inventory& inventory, Vol
 void update_addresses(const Inventory& inventory, wire::Membership& membership) {
   for (auto* servers : {membership.mutable_members(), membership.mutable_next_members()}) {
     for (wire::StorageServer& member : *servers) {
-      if (const auto server = inventory.servers.find(member.server_id()); server != inventory.servers.end()) {
+      if (const auto server = inventory.servers.find(ServerId(member.server_id()));
+          server != inventory.servers.end()) {
         member = server->second.get_descriptor();
       }
     }
   }
+}
+
+Result<wire::LogLayout> find_log_layout(const Inventory& inventory, const LogSearch& search, LogId log_id,
+                                        VolumeId volume_id) {
+  if (inventory.logs.contains(log_id)) {
+    return build_log_layout(inventory, log_id);
+  }
+  const auto log = search.logs.find(log_id);
+  if (log == search.logs.end()) {
+    return make_error(ErrorCode::kFailedPrecondition, "no server that is up has log {} of volume {:016x}",
+                      log_id, volume_id);
+  }
+  wire::LogLayout layout = log->second.layout;
+  update_addresses(inventory, *layout.mutable_membership());
+  return layout;
 }
 
 Result<StoredVolume> find_labeled_volume(const Inventory& inventory, const LogSearch& search,
@@ -78,14 +94,9 @@ Result<StoredVolume> find_labeled_volume(const Inventory& inventory, const LogSe
   overlay.set_segment_size(labeled.segment_size());
   *overlay.mutable_sealed_positions() = labeled.sealed_positions();
   for (const LogId log_id : decode_ids<LogId>(labeled.log_ids())) {
-    const auto log = search.logs.find(log_id);
-    if (log == search.logs.end()) {
-      return make_error(ErrorCode::kFailedPrecondition, "no server that is up has log {} of volume {:016x}",
-                        log_id, volume_id);
-    }
-    update_addresses(inventory, *(*overlay.add_logs() = log->second.layout).mutable_membership());
+    ASSIGN_OR_RETURN(*overlay.add_logs(), find_log_layout(inventory, search, log_id, volume_id));
   }
-  if (const uint64_t base_id = volume.description.base_volume_id(); base_id != 0) {
+  if (const VolumeId base_id{volume.description.base_volume_id()}; base_id != 0) {
     const std::optional<StoredVolume> recorded = find_recorded_volume(inventory, base_id);
     ASSIGN_OR_RETURN(const StoredVolume base,
                      recorded ? *recorded : find_labeled_volume(inventory, search, base_id));
@@ -98,49 +109,102 @@ Result<StoredVolume> find_labeled_volume(const Inventory& inventory, const LogSe
   return volume;
 }
 
-Task<Result<wire::Position>> probe_log_end(const TermContext& context, wire::LogLayout log,
-                                           bool accepts_data_loss) {
-  const auto find_server = [&](const wire::StorageServer& member) {
-    const auto server = context.inventory.servers.find(member.server_id());
-    return server == context.inventory.servers.end() ? nullptr : &server->second;
-  };
-  const repair::ReplicaCaller caller(context.clients, log.log_id());
+const StorageServer* find_server(const Inventory& inventory, const wire::StorageServer& member) {
+  const auto server = inventory.servers.find(ServerId(member.server_id()));
+  return server == inventory.servers.end() ? nullptr : &server->second;
+}
+
+Task<repair::ReplicaReplies> probe_members(const TermContext& context, wire::LogLayout log) {
+  const repair::ReplicaCaller caller(context.clients, LogId(log.log_id()));
   const auto probe_server = [&](wire::StorageServer member) -> Task<Result<wire::LogResponse>> {
-    if (const StorageServer* server = find_server(member); server == nullptr || !server->is_up()) {
+    if (const StorageServer* server = find_server(context.inventory, member);
+        server == nullptr || !server->is_up()) {
       co_return make_error(ErrorCode::kUnavailable, "the server is down");
     }
     co_return co_await caller.call(member, wire::kProbe);
   };
-  const auto replies = co_await repair::call_servers(wire::list_servers(log.membership()), probe_server);
-  CO_RETURN_IF_ERROR(repair::check_layout_is_current(log, replies));
+  co_return co_await repair::call_servers(wire::list_servers(log.membership()), probe_server);
+}
+
+// Returns the largest one, because a disk never shrinks. `replies` are those of a volume's first log.
+wire::SizeRecord find_size_record(const repair::ReplicaReplies& replies) {
+  wire::SizeRecord largest;
+  for (const repair::ReplicaReply& reply : replies) {
+    if (reply.is_ok()) {
+      wire::SizeRecord record = wire::decode_size_record(reply.response->state().metadata());
+      if (record.size() > largest.size()) {
+        largest = std::move(record);
+      }
+    }
+  }
+  return largest;
+}
+
+// A label has the initial size of its disk, and a lossy recovery of the catalog can lose a resize.
+Task<Result<>> apply_size_record(const TermContext& context, StoredVolume& volume) {
+  wire::VolumeLayout& overlay = *volume.layout.mutable_overlay();
+  if (overlay.logs().empty()) {
+    co_return {};
+  }
+  const wire::SizeRecord record = find_size_record(co_await probe_members(context, overlay.logs(0)));
+  if (record.size() <= overlay.size()) {
+    co_return {};
+  }
+  const LogSearch search = co_await search_unrecorded_logs(context);
+  for (int index = overlay.logs_size(); index < record.log_ids_size(); ++index) {
+    CO_ASSIGN_OR_RETURN(*overlay.add_logs(),
+                        find_log_layout(context.inventory, search, LogId(record.log_ids(index)),
+                                        VolumeId(overlay.volume_id())));
+  }
+  overlay.set_size(record.size());
+  overlay.set_is_resized(true);
+  volume.description.set_size(record.size());
+  co_return {};
+}
+
+Result<wire::Position> select_log_end(const Inventory& inventory, const wire::LogLayout& log,
+                                      const repair::ReplicaReplies& replies, bool accepts_data_loss) {
+  RETURN_IF_ERROR(repair::check_layout_is_current(log, replies));
   const wire::Position last = repair::get_most_advanced_position(replies);
   const wire::Position committed = repair::infer_committed_position(log.membership(), replies);
   if (repair::has_trusted_quorum(log, replies) && committed >= last) {
-    co_return committed;
+    return committed;
   }
   if (!accepts_data_loss || std::ranges::none_of(replies, &repair::ReplicaReply::is_ok)) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "log {} has no quorum, or has records in doubt; if its absent servers will not "
-                         "return, --accept-data-loss exports what the others have",
-                         log.log_id());
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "log {} has no quorum, or has records in doubt; if its absent servers will not "
+                      "return, --accept-data-loss exports what the others have",
+                      log.log_id());
   }
   // A read makes a replica apply its tail, which an owner could still replace while a quorum can exist.
   const bool can_have_quorum = wire::has_quorum(log.membership(), [&](const wire::StorageServer& member) {
-    const StorageServer* server = find_server(member);
+    const StorageServer* server = find_server(inventory, member);
     return repair::find_reply(replies, member).response ||
            (server != nullptr && !server->is_retired() && !server->record.is_declared_lost());
   });
-  co_return can_have_quorum ? committed : last;
+  return can_have_quorum ? committed : last;
 }
 
 }  // namespace
+
+Result<> check_size_is_current(const wire::VolumeLayout& volume, const repair::ReplicaReplies& replies) {
+  if (const uint64_t stored_size = find_size_record(replies).size(); stored_size > volume.size()) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "the disk is being resized, or the catalog has lost a resize; repeat the command, or export "
+        "the disk by its volume ID: volume_id={:016x} size={} stored_size={}",
+        volume.volume_id(), volume.size(), stored_size);
+  }
+  return {};
+}
 
 Task<v1::StoredVolumeList> list_unrecorded_volumes(const TermContext& context) {
   const LogSearch search = co_await search_unrecorded_logs(context);
   std::vector<v1::StoredVolume> volumes;
   for (const auto& [log_id, log] : search.logs) {
     if (log.label.has_disk() || log.label.has_image()) {
-      volumes.push_back(describe_label(log.label));
+      v1::StoredVolume& volume = volumes.emplace_back(describe_label(log.label));
+      volume.set_size(std::max(volume.size(), log.resized_size));
     }
   }
   std::ranges::sort(volumes, std::greater(), &v1::StoredVolume::create_time_ns);
@@ -155,18 +219,25 @@ Task<v1::StoredVolumeList> list_unrecorded_volumes(const TermContext& context) {
 }
 
 Task<Result<StoredVolume>> find_stored_volume(const TermContext& context, VolumeId volume_id) {
-  if (std::optional<StoredVolume> recorded = find_recorded_volume(context.inventory, volume_id)) {
-    co_return std::move(*recorded);
+  std::optional<StoredVolume> volume = find_recorded_volume(context.inventory, volume_id);
+  if (!volume) {
+    const LogSearch search = co_await search_unrecorded_logs(context);
+    CO_ASSIGN_OR_RETURN(volume, find_labeled_volume(context.inventory, search, volume_id));
   }
-  const LogSearch search = co_await search_unrecorded_logs(context);
-  co_return find_labeled_volume(context.inventory, search, volume_id);
+  CO_RETURN_IF_ERROR(co_await apply_size_record(context, *volume));
+  co_return std::move(*volume);
 }
 
 Task<Result<wire::PositionList>> probe_volume_ends(const TermContext& context, wire::VolumeLayout volume,
                                                    bool accepts_data_loss) {
   wire::PositionList ends;
   for (const wire::LogLayout& log : volume.logs()) {
-    CO_ASSIGN_OR_RETURN(const wire::Position end, co_await probe_log_end(context, log, accepts_data_loss));
+    const repair::ReplicaReplies replies = co_await probe_members(context, log);
+    if (ends.empty()) {
+      CO_RETURN_IF_ERROR(check_size_is_current(volume, replies));
+    }
+    CO_ASSIGN_OR_RETURN(const wire::Position end,
+                        select_log_end(context.inventory, log, replies, accepts_data_loss));
     *ends.Add() = wire::encode_position(end);
   }
   co_return ends;

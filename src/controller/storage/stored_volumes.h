@@ -5,6 +5,7 @@
 
 #include "api/catalog.pb.h"
 #include "controller/context/context.h"
+#include "replication/repair/replica_calls.h"
 
 namespace handoff::controller {
 
@@ -18,8 +19,12 @@ struct StoredVolume {
 };
 
 Task<v1::StoredVolumeList> list_unrecorded_volumes(const TermContext& context);
-// Uses the record if there is one, and otherwise searches the servers for a label.
+// Uses the record if there is one, and otherwise searches the servers for a label. A disk has the size
+// that storage has recorded, if that is larger.
 Task<Result<StoredVolume>> find_stored_volume(const TermContext& context, VolumeId volume_id);
+
+// Fails if `replies`, those of the first log of `volume`, show that the disk is larger than volume.size.
+Result<> check_size_is_current(const wire::VolumeLayout& volume, const repair::ReplicaReplies& replies);
 
 // Returns, for each log, a committed position that includes every acknowledged write. If the replicas cannot
 // show one, it fails, or with accepts_data_loss returns what they have.

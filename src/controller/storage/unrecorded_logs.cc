@@ -4,6 +4,7 @@
 
 #include "controller/context/work_queue.h"
 #include "protocol/catalog_ids.h"
+#include "protocol/size_record.h"
 #include "replication/repair/repair.h"
 #include "replication/repair/replica_calls.h"
 
@@ -57,6 +58,7 @@ Task<Result<>> add_unrecorded_replica(const TermContext& context, const StorageS
   UnrecordedLog& log = logs[log_id];
   log.layout.set_log_id(log_id);
   log.holder_ids.insert(server.get_id());
+  log.resized_size = std::max(log.resized_size, wire::decode_size_record(response.state().metadata()).size());
   if (response.state().membership().number() > log.layout.membership().number()) {
     *log.layout.mutable_membership() = response.state().membership();
   }

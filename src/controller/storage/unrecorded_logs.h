@@ -11,6 +11,8 @@ struct UnrecordedLog {
   // With the highest-numbered membership of any replica.
   wire::LogLayout layout;
   stored::LogLabel label;
+  // For the first log of a disk: the size in its wire::SizeRecord, or 0. The label has the initial size.
+  uint64_t resized_size = 0;
   std::set<ServerId> holder_ids;
 };
 

@@ -6,6 +6,7 @@
 #include "base/io/combinators.h"
 #include "controller/state/layouts.h"
 #include "controller/storage/quorum_evidence.h"
+#include "controller/storage/stored_volumes.h"
 
 namespace handoff::controller {
 namespace {
@@ -287,7 +288,8 @@ Task<Result<>> find_committed_positions(const TermContext& context, LogManager& 
     CO_ASSIGN_OR_RETURN(const wire::Position position, co_await find_committed_position(context, logs, log));
     *overlay.add_sealed_positions() = wire::encode_position(position);
   }
-  co_return {};
+  CO_ASSIGN_OR_RETURN(const auto replies, co_await logs.probe_log(LogId(overlay.logs(0).log_id())));
+  co_return check_size_is_current(overlay, replies);
 }
 
 ChunkSource read_ranges(replication::StoragePool& pool, Semaphore& read_slots, const wire::DiskLayout& disk,

@@ -13,7 +13,8 @@ inline constexpr size_t kMaxExportReadCount = 16;
 using ChunkSource = std::function<Task<Result<std::optional<v1::DataChunk>>>()>;
 
 // Sets overlay.sealed_positions to committed positions that include every record committed before this
-// call, without fencing the owner. Fails with kFailedPrecondition if only a recovery can decide that.
+// call, without fencing the owner. Fails with kFailedPrecondition if only a recovery can decide that, or if
+// `overlay` predates a resize.
 Task<Result<>> find_committed_positions(const TermContext& context, LogManager& logs,
                                         wire::VolumeLayout& overlay);
 

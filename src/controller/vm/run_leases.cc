@@ -33,12 +33,12 @@ RunLeases::RunLeases(const TermContext& context) : inventory_(context.inventory)
 }
 
 void RunLeases::save_durations(Duration duration, Duration restart_duration) {
-  stored::Cluster& cluster = inventory_.cluster;
+  const stored::Cluster& cluster = inventory_.cluster;
   if (Duration(cluster.run_lease_ns()) != duration ||
       Duration(cluster.restart_run_lease_ns()) != restart_duration) {
-    cluster.set_run_lease_ns(duration.count());
-    cluster.set_restart_run_lease_ns(restart_duration.count());
-    inventory_.save_record(cluster);
+    const auto record = inventory_.edit_cluster();
+    record->set_run_lease_ns(duration.count());
+    record->set_restart_run_lease_ns(restart_duration.count());
   }
 }
 
@@ -60,7 +60,8 @@ void RunLeases::record_report(const stored::Host& record, const wire::HostStatus
 }
 
 void RunLeases::record_storage_report(const wire::StorageStatus& status) {
-  if (wire::check_cluster_id("the server", status.cluster_id(), inventory_.cluster.cluster_id())) {
+  if (wire::check_cluster_id("the server", ClusterId(status.cluster_id()),
+                             ClusterId(inventory_.cluster.cluster_id()))) {
     const Duration duration(std::min<uint64_t>(status.max_run_lease_ns(), kMaxReportedDuration.count()));
     inherited_end_time_ = std::max(inherited_end_time_, term_start_time_ + duration);
   }
