@@ -26,7 +26,7 @@ Result<Output> make_response_output(Invocation& invocation, const v1::Command& c
                                                                     : wire::MIGRATION_OUTCOME_COMPLETED);
   }
   if (const auto* drain = dynamic_cast<const v1::Drain*>(response.get()); command.method() == "StartDrain") {
-    return wait_for_drain(invocation, drain->id());
+    return wait_for_drain(invocation, DrainId(drain->id()));
   }
   if (!response || response->GetDescriptor()->field_count() == 0) {
     return make_command_output(command);

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "base/common/names.h"
 #include "base/common/sizes.h"
 #include "host/hypervisor/workload/workload_settings.h"
 #include "protocol/guest_identity.h"

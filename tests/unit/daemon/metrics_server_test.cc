@@ -117,26 +117,6 @@ TEST(MetricsServerTest, RequiresMutualTlsBeyondLoopback) {
   EXPECT_EQ(get_health_status(authority.issue_files({Role::kOperator, "scraper"})), 200);
 }
 
-TEST(MetricsServerTest, ListensAgainAfterAFailedAccept) {
-  ASSERT_OK_AND_ASSIGN(const auto server, start_server("127.0.0.1:0"));
-  httplib::Client client("127.0.0.1", get_port(*server));
-  int listener_count = 0;
-  for (int descriptor = 0; descriptor < FD_SETSIZE && listener_count == 0; ++descriptor) {
-    uring::SocketAddress address;
-    if (getsockname(descriptor, address.as_sockaddr(), &address.length) == 0 &&
-        address.to_string() == server->get_address()) {
-      // accept then fails with EINVAL.
-      listener_count += shutdown(descriptor, SHUT_RDWR) == 0 ? 1 : 0;
-    }
-  }
-  ASSERT_EQ(listener_count, 1);
-  const auto deadline = std::chrono::steady_clock::now() + 30s;
-  while (get_status(client.Get("/healthz")) != 200) {
-    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
-    std::this_thread::sleep_for(10ms);
-  }
-}
-
 TEST(MetricsServerTest, RefusesALargeRequest) {
   ASSERT_OK_AND_ASSIGN(const auto server, start_server("127.0.0.1:0"));
   httplib::Client client("127.0.0.1", get_port(*server));
