@@ -8,7 +8,7 @@
 namespace handoff::controller {
 namespace {
 
-using replication::Record;
+using replication::WindowRecord;
 
 constexpr uint64_t kRingSize = kMaxDiskSize;
 // Every log wraps around within its first transactions, so that this is no rare case.
@@ -23,13 +23,13 @@ ByteRange take_stored_range(ByteRange& remaining, uint64_t alignment) {
 }
 
 // Returns the records that store a frame at the end of `head`, and moves that end.
-std::vector<Record> add_frame(stored::CatalogHead& head, std::span<const Mutation> mutations) {
+std::vector<WindowRecord> add_frame(stored::CatalogHead& head, std::span<const Mutation> mutations) {
   const Buffer frame = encode_frame(head.end_offset(), mutations);
-  std::vector<Record> records;
+  std::vector<WindowRecord> records;
   for (ByteRange remaining{head.end_offset(), frame.size()}; remaining.length > 0;) {
     const uint64_t frame_offset = frame.size() - remaining.length;
     const ByteRange range = take_stored_range(remaining, wire::kMaxRecordPayloadSize);
-    Record& record = records.emplace_back();
+    WindowRecord& record = records.emplace_back();
     record.payload = {frame.slice(frame_offset, range.length)};
     record.header.set_payload_crc32c(compute_crc32c(record.payload));
     wire::add_extent(*record.header.mutable_extents(), {range});
@@ -39,14 +39,14 @@ std::vector<Record> add_frame(stored::CatalogHead& head, std::span<const Mutatio
 }
 
 // Returns the record that discards the frames of `head` before start_offset, and moves its start.
-Record discard_frames(stored::CatalogHead& head, uint64_t start_offset) {
+WindowRecord discard_frames(stored::CatalogHead& head, uint64_t start_offset) {
   std::vector<Extent> extents;
   for (ByteRange remaining = make_range(head.start_offset(), start_offset); remaining.length > 0;) {
     extents.insert(extents.begin(), {take_stored_range(remaining, kRingSize), ExtentKind::kZero});
   }
   head.set_start_offset(start_offset);
   head.clear_compaction();
-  Record record;
+  WindowRecord record;
   *record.header.mutable_extents() = wire::encode_extents(extents);
   return record;
 }
@@ -70,7 +70,7 @@ Task<Result<>> CatalogLog::open(LogHolder::Evidence evidence) {
   co_return {};
 }
 
-Task<Result<>> CatalogLog::commit_head(stored::CatalogHead head, std::vector<Record> records) {
+Task<Result<>> CatalogLog::commit_head(stored::CatalogHead head, std::vector<WindowRecord> records) {
   head.set_format_version(kCatalogFormatVersion);
   head.set_epoch(holder_.get_epoch());
   records.back().header.set_metadata(head.SerializeAsString());
@@ -84,7 +84,7 @@ Task<Result<>> CatalogLog::append_transaction(std::span<const Mutation> mutation
   head.set_transaction_number(head.transaction_number() + 1);
   head.set_transaction_offset(head.end_offset());
   head.set_content_hash(content_hash);
-  std::vector<Record> records = add_frame(head, mutations);
+  std::vector<WindowRecord> records = add_frame(head, mutations);
   return commit_head(std::move(head), std::move(records));
 }
 
@@ -97,7 +97,7 @@ Task<Result<>> CatalogLog::write_snapshot(const RecordSet& records, uint64_t tra
   head.set_transaction_number(transaction_number);
   head.clear_transaction_offset();
   head.set_content_hash(records.get_hash());
-  Record discard = discard_frames(head, head_.end_offset());
+  WindowRecord discard = discard_frames(head, head_.end_offset());
   co_return co_await commit_head(std::move(head), {std::move(discard)});
 }
 
@@ -113,7 +113,7 @@ Task<Result<>> CatalogLog::continue_compaction(const RecordSet& records) {
     head.mutable_compaction()->set_start_offset(head.end_offset());
   }
   const std::vector<Mutation> copies = records.copy_records(head.compaction().next_key(), kCopySize);
-  std::vector<Record> log_records;
+  std::vector<WindowRecord> log_records;
   if (copies.empty()) {
     log_records.push_back(discard_frames(head, head.compaction().start_offset()));
   } else {

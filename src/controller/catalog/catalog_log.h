@@ -40,7 +40,7 @@ class CatalogLog {
   using FrameConsumer = std::function<bool(std::vector<Mutation>)>;
 
   Task<Result<>> read_frames(uint64_t offset, FrameConsumer consume_frame);
-  Task<Result<>> commit_head(stored::CatalogHead head, std::vector<replication::Record> records);
+  Task<Result<>> commit_head(stored::CatalogHead head, std::vector<replication::WindowRecord> records);
 
   LogHolder& holder_;
   stored::CatalogHead head_;

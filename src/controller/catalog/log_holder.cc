@@ -11,7 +11,7 @@
 namespace handoff::controller {
 namespace {
 
-using replication::Poll;
+using replication::QuorumResponse;
 using replication::Vote;
 
 constexpr Duration kCommitCheckInterval = 250ms;
@@ -22,7 +22,7 @@ constexpr Duration kMaxStallDuration = 10s;
 constexpr Duration kIdlePingInterval = 2s;
 constexpr Duration kReadTimeout = 15s;
 
-bool has_majority_with_record(const Poll& poll, wire::Position position) {
+bool has_majority_with_record(const QuorumResponse& poll, wire::Position position) {
   const auto has_voted = [&](const wire::StorageServer& server) {
     return std::ranges::any_of(
         poll.votes, [&](const Vote& vote) { return vote.replica->server.server_id() == server.server_id(); });
@@ -72,7 +72,7 @@ Task<Result<std::string>> LogHolder::acquire(Evidence evidence) {
     evidence.known_end = {};
   }
   replicas_.set_catalog_end(evidence.is_end_confirmed ? std::optional(evidence.known_end) : std::nullopt);
-  const Poll poll = co_await replication::probe_replicas(replicas_);
+  const QuorumResponse poll = co_await replication::probe_replicas(replicas_);
   for (const Vote& vote : poll.votes) {
     callbacks_.on_metadata(vote.state.metadata());
   }
@@ -110,9 +110,9 @@ Task<Result<std::string>> LogHolder::acquire(Evidence evidence) {
   co_return recovery.poll.find_most_advanced()->state.metadata();
 }
 
-Task<Result<>> LogHolder::append_records(std::vector<replication::Record> records) {
+Task<Result<>> LogHolder::append_records(std::vector<replication::WindowRecord> records) {
   Future<Result<>> completion;
-  for (replication::Record& record : records) {
+  for (replication::WindowRecord& record : records) {
     record.traffic_class = wire::TRAFFIC_CLASS_GUEST;
     completion = log_.append_record(std::move(record));
   }
@@ -154,7 +154,7 @@ Task<Result<Buffer>> LogHolder::read_data(ByteRange range) {
 }
 
 // A replica that has promised a higher epoch would reject every append, even if the others accept them.
-Result<> LogHolder::check_promises(const Poll& poll) const {
+Result<> LogHolder::check_promises(const QuorumResponse& poll) const {
   const Epoch required_epoch = std::max(poll.get_max_promised_epoch(), wire::get_min_epoch(poll.membership));
   if (required_epoch > get_epoch()) {
     return make_error(ErrorCode::kStaleEpoch, "its log was fenced: log_id={} epoch={} required_epoch={}",
@@ -168,7 +168,7 @@ Result<> LogHolder::check_promises(const Poll& poll) const {
 Task<Result<bool>> LogHolder::check_epoch() {
   log_.find_leader()->check_replica_starts(get_time() - kIdlePingInterval);
   const Starts starts = list_starts();
-  const Poll poll = co_await replication::probe_replicas(replicas_);
+  const QuorumResponse poll = co_await replication::probe_replicas(replicas_);
   CO_RETURN_IF_ERROR(check_promises(poll));
   if (poll.has_quorum()) {
     confirm_starts(starts);
@@ -182,7 +182,7 @@ Task<Result<bool>> LogHolder::check_epoch() {
 }
 
 Task<Result<>> LogHolder::check_quorum() {
-  const Poll poll = co_await replication::probe_replicas(replicas_);
+  const QuorumResponse poll = co_await replication::probe_replicas(replicas_);
   co_return poll.has_quorum() ? check_promises(poll) : poll.make_quorum_error();
 }
 

@@ -42,7 +42,7 @@ class LogHolder {
   // Fences the log, starts a new epoch, and returns the log's metadata value.
   Task<Result<std::string>> acquire(Evidence evidence);
   // Waits for the commit through outages. Fails if the epoch has ended; the records may commit nevertheless.
-  Task<Result<>> append_records(std::vector<replication::Record> records);
+  Task<Result<>> append_records(std::vector<replication::WindowRecord> records);
   // Precondition: range.length <= wire::kMaxReadSize.
   Task<Result<Buffer>> read_data(ByteRange range);
 
@@ -57,7 +57,7 @@ class LogHolder {
 
   Starts list_starts() const;
   static void confirm_starts(const Starts& starts);
-  Result<> check_promises(const replication::Poll& poll) const;
+  Result<> check_promises(const replication::QuorumResponse& poll) const;
   Task<Result<>> wait_for_commit(Future<Result<>> completion);
 
   const Callbacks callbacks_;

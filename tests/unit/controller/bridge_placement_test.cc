@@ -17,12 +17,14 @@ class BridgePlacementTest : public LeaderFixture {
     requirement.set_needs_helper(true);
   }
 
+  stored::Host& edit_host(const std::string& name) { return Inventory::edit_without_saving(*hosts.at(name)); }
+
   // Returns the host's only bridge, which meets the requirement.
   wire::Bridge& add_host(const std::string& name) {
     Host& host = *(hosts[name] = std::make_shared<Host>());
-    host.record.set_name(name);
+    edit_host(name).set_name(name);
     host.state = v1::NODE_STATE_UP;
-    wire::Bridge& bridge = *host.record.mutable_qemu()->mutable_bridge_list()->add_bridges();
+    wire::Bridge& bridge = *edit_host(name).mutable_qemu()->mutable_bridge_list()->add_bridges();
     bridge.set_name("br0");
     bridge.set_mtu(1500);
     bridge.set_has_uplink(true);
@@ -58,14 +60,14 @@ TEST_F(BridgePlacementTest, AMigrationGoesOnlyToAHostWhoseBridgeServesTheGuest) 
 TEST_F(BridgePlacementTest, EveryNetworkDeviceNeedsItsBridge) {
   add_host("a");
   add_host("b");
-  hosts["b"]->record.mutable_qemu()->mutable_bridge_list()->add_bridges()->set_name("br1");
+  edit_host("b").mutable_qemu()->mutable_bridge_list()->add_bridges()->set_name("br1");
   demand.bridges.emplace_back().set_name("br1");
   EXPECT_EQ(select_host(), "b");
 }
 
 TEST_F(BridgePlacementTest, AHostThatReportsNoBridgesStaysADestination) {
   add_host("a");
-  hosts["a"]->record.mutable_qemu()->clear_bridge_list();
+  edit_host("a").mutable_qemu()->clear_bridge_list();
   EXPECT_EQ(select_host(), "a");
 }
 
@@ -76,7 +78,7 @@ TEST_F(BridgePlacementTest, AGuestWithoutRecordedRequirementsPrefersABridgeWithA
   demand.bridges.emplace_back().set_name("br1");
   const auto add_host_with_both_bridges = [&](const std::string& name, bool has_uplink) {
     add_host(name).set_has_uplink(has_uplink);
-    hosts[name]->record.mutable_qemu()->mutable_bridge_list()->add_bridges()->set_name("br1");
+    edit_host(name).mutable_qemu()->mutable_bridge_list()->add_bridges()->set_name("br1");
   };
   add_host_with_both_bridges("a", /*has_uplink=*/false);
   EXPECT_EQ(select_host(), "a");
@@ -85,7 +87,7 @@ TEST_F(BridgePlacementTest, AGuestWithoutRecordedRequirementsPrefersABridgeWithA
     demand.is_boot = is_boot;
     EXPECT_EQ(select_host(), "b");
   }
-  hosts["b"]->record.set_is_cordoned(true);
+  edit_host("b").set_is_cordoned(true);
   EXPECT_EQ(select_host(), "a");
 }
 

@@ -4,6 +4,7 @@
 
 #include "controller/catalog/record_set.h"
 #include "tests/support/simulator/assertions.h"
+#include "tests/support/simulator/simulation.h"
 
 namespace handoff::controller {
 namespace {
