@@ -90,7 +90,7 @@ Task<Result<std::string>> LogHolder::acquire(Evidence evidence) {
                               1us);
   replication::Fence fence = ownership::make_election_fence(
       poll.get_max_promised_epoch(),
-      std::max({evidence.max_epoch, wall_time_epoch, wire::get_min_epoch(poll.membership)}));
+      std::max({evidence.max_epoch, wall_time_epoch, Epoch(wire::get_min_epoch(poll.membership))}));
   fence.straggler_timeout = ownership::kElectionStragglerTimeout;
   CO_RETURN_IF_ERROR(co_await callbacks_.reserve_epoch(fence.epoch));
   replication::Recovery recovery = co_await replication::recover_ownership_log(replicas_, fence);
@@ -155,7 +155,8 @@ Task<Result<Buffer>> LogHolder::read_data(ByteRange range) {
 
 // A replica that has promised a higher epoch would reject every append, even if the others accept them.
 Result<> LogHolder::check_promises(const QuorumResponse& poll) const {
-  const Epoch required_epoch = std::max(poll.get_max_promised_epoch(), wire::get_min_epoch(poll.membership));
+  const Epoch required_epoch =
+      std::max(poll.get_max_promised_epoch(), Epoch(wire::get_min_epoch(poll.membership)));
   if (required_epoch > get_epoch()) {
     return make_error(ErrorCode::kStaleEpoch, "its log was fenced: log_id={} epoch={} required_epoch={}",
                       poll.log_id, get_epoch(), required_epoch);

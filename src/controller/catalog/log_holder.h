@@ -53,7 +53,7 @@ class LogHolder {
   Task<Result<>> check_quorum();
 
  private:
-  using Starts = std::vector<std::pair<std::shared_ptr<replication::Replica>, StartId>>;
+  using Starts = std::vector<std::pair<std::shared_ptr<replication::RemoteReplica>, StartId>>;
 
   Starts list_starts() const;
   static void confirm_starts(const Starts& starts);

@@ -43,7 +43,7 @@ class VmEventStoreTest : public testing::Test {
     });
   }
   void start_term(uint64_t max_total_chunk_bytes = VmEventStore::kMaxTotalChunkBytes) {
-    run_on_node([&] { term.emplace(); });
+    run_on_node([&] { term = std::make_unique<Term>(); });
     ASSERT_OK(simulation.run(term->inventory.load_records(records.get_values())));
     run_on_node([&] {
       term->writer.set_status({});
@@ -91,7 +91,7 @@ class VmEventStoreTest : public testing::Test {
 
   sim::Simulation simulation;
   RecordSet records;
-  std::optional<Term> term;
+  std::unique_ptr<Term> term;
   int64_t last_time_ns = 0;
 };
 
