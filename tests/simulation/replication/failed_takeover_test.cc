@@ -14,8 +14,8 @@ class FailedTakeoverTest : public AttachedGroupTest {
   // Returns while second_host waits for the lease of first_host.
   void start_takeover(std::function<Result<>()> check_request = {}) {
     second_host.open_group(layout);
-    takeover = second_host.start(
-        second_host.group->acquire_ownership(wire::OPEN_MODE_TAKEOVER, Epoch(UINT64_MAX), std::move(check_request)));
+    takeover = second_host.start(second_host.group->acquire_ownership(
+        wire::OPEN_MODE_TAKEOVER, Epoch(UINT64_MAX), std::move(check_request)));
     simulation.run_for(1500ms);
     ASSERT_EQ(second_host.group->get_epoch(), 0);
   }

@@ -164,6 +164,17 @@ TEST_F(CleanRestartTest, RecoveredWriteMustCommitBeforeAnyRead) {
   EXPECT_ERROR(restart_owner(), ErrorCode::kTimeout);
 }
 
+TEST_F(CleanRestartTest, SizeRecordMustCommitBeforeAnyRead) {
+  resize_disk(2 * kGiB);
+  // The second restart finds the uncommitted size record of the first.
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    EXPECT_ERROR(restart_owner(), ErrorCode::kTimeout);
+  }
+
+  storage.restart_server(2);
+  EXPECT_OK(first_host.run(first_host.group->wait_until_serving()));
+}
+
 TEST_F(CleanRestartTest, TakeoverThatCannotStartItsEpochKeepsTheOwner) {
   const Epoch epoch = first_host.group->get_epoch();
   EXPECT_ERROR(acquire_group(second_host, wire::OPEN_MODE_TAKEOVER), ErrorCode::kFailedPrecondition);

@@ -65,6 +65,37 @@ TEST_F(OwnershipHandoffTest, AbortFencesDestination) {
   expect_identical_replicas();
 }
 
+TEST_F(OwnershipHandoffTest, PinThatIsSetDuringTheResumeIsRecorded) {
+  ASSERT_OK_AND_ASSIGN(const auto release, release_group(first_host, second_host));
+  const auto resumed = second_host.start(second_host.group->get_destination().resume_released(release));
+  ASSERT_TRUE(simulation.run_until([&] { return second_host.group->get_epoch() != 0; }, 1s));
+  ASSERT_FALSE(resumed.is_ready());
+  second_host.node.call([&] { second_host.group->set_pinned(true); });
+  ASSERT_OK(second_host.run(resumed.wait()));
+  simulation.run_for(10ms);
+
+  EXPECT_TRUE(ownership::decode_ownership_record(get_replica_state(0, layout.ownership_log())).is_pinned());
+  EXPECT_EQ(resolve_in_doubt(10ms), InDoubtOutcome::kDestinationResumed);
+}
+
+TEST_F(OwnershipHandoffTest, SourceInDoubtWaitsForTheLeaseOfAPreparedDestination) {
+  ASSERT_OK(prepare_handoff(first_host, second_host));
+  simulation.get_topology().isolate_node(second_host.node);
+
+  EXPECT_GT(measure_time([&] { EXPECT_EQ(resolve_in_doubt(3100ms), InDoubtOutcome::kReacquired); }), 2900ms);
+  EXPECT_OK(first_host.write_block(0, 2));
+}
+
+TEST_F(OwnershipHandoffTest, TakeoverContinuesAfterAPreparedRecord) {
+  ASSERT_OK(prepare_handoff(first_host, second_host));
+  crash_host(first_host);
+  crash_host(second_host);
+
+  EXPECT_ERROR(acquire_group(third_host), ErrorCode::kFailedPrecondition);
+  ASSERT_OK(acquire_group(third_host, wire::OPEN_MODE_TAKEOVER));
+  EXPECT_EQ(third_host.read_block(0).value(), 1);
+}
+
 TEST_F(OwnershipHandoffTest, AbortSucceedsAfterDestinationFencedMinorityAndDied) {
   ASSERT_OK_AND_ASSIGN(const auto release, release_group(first_host, second_host));
   partition_servers(second_host, {1, 2});

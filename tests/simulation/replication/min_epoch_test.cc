@@ -104,7 +104,8 @@ TEST_P(MinEpochTest, DestinationOfAnEarlierReleaseResumes) {
   EXPECT_OK(second_host.write_block(0, 2));
   simulation.run_for(100ms);
   EXPECT_GT(second_host.group->get_epoch(), kMinEpoch);
-  EXPECT_EQ(first_host.node.run(first_host.group->get_source().resolve_in_doubt()), InDoubtOutcome::kDestinationResumed);
+  EXPECT_EQ(first_host.node.run(first_host.group->get_source().resolve_in_doubt()),
+            InDoubtOutcome::kDestinationResumed);
   expect_block_after_takeover(2);
 }
 
@@ -125,10 +126,12 @@ TEST_P(MinEpochTest, SurrenderEndsTheDoubtOfTheSource) {
   kill_two_members();
   recover_log();
   ASSERT_OK(second_host.run(second_host.group->connect_logs(), 1s));
-  EXPECT_ERROR(second_host.run(second_host.group->get_destination().resume_released(release), 1us), ErrorCode::kTimeout);
+  EXPECT_ERROR(second_host.run(second_host.group->get_destination().resume_released(release), 1us),
+               ErrorCode::kTimeout);
 
   ASSERT_OK(second_host.run(second_host.group->get_destination().abort_acquisition(), 100ms));
-  EXPECT_EQ(first_host.node.run(first_host.group->get_source().resolve_in_doubt()), InDoubtOutcome::kReacquired);
+  EXPECT_EQ(first_host.node.run(first_host.group->get_source().resolve_in_doubt()),
+            InDoubtOutcome::kReacquired);
   EXPECT_OK(first_host.write_block(0, 2));
   expect_block_after_takeover(2);
 }
@@ -212,7 +215,8 @@ TEST_P(MinEpochTest, LaterReplacementKeepsTheEpoch) {
 TEST_P(MinEpochTest, TakeoverCompletesAfterARecoveryThatFollowsItsFence) {
   first_host.restart_process();
   third_host.open_group(layout);
-  const Future<Result<>> takeover = third_host.start(third_host.group->acquire_ownership(wire::OPEN_MODE_TAKEOVER));
+  const Future<Result<>> takeover =
+      third_host.start(third_host.group->acquire_ownership(wire::OPEN_MODE_TAKEOVER));
   simulation.run_for(500ms);
   ASSERT_FALSE(takeover.is_ready());
   kill_two_members();
@@ -230,7 +234,8 @@ TEST_P(MinEpochTest, TakeoverCompletesAfterARecoveryThatFollowsItsFence) {
 TEST_P(MinEpochTest, AttachCompletesAfterARecoveryThatFollowsItsElection) {
   ASSERT_OK(first_host.run(first_host.group->detach_disks()));
   third_host.open_group(layout);
-  const Future<Result<>> attach = third_host.start(third_host.group->acquire_ownership(wire::OPEN_MODE_ACQUIRE));
+  const Future<Result<>> attach =
+      third_host.start(third_host.group->acquire_ownership(wire::OPEN_MODE_ACQUIRE));
   ASSERT_TRUE(simulation.run_until([&] { return third_host.group->get_epoch() != 0; }, 1s));
   partition_servers(third_host, {5});
   kill_two_members();

@@ -67,7 +67,8 @@ TEST_F(RebootedReplicaTest, DeposedOwnerNeitherServesNorCommitsAfterARollback) {
 TEST_F(RebootedReplicaTest, SourceInDoubtDoesNotReacquireAfterARollback) {
   start_controller_confirmations(first_host);
   ASSERT_OK_AND_ASSIGN(const auto release, release_group(first_host, second_host));
-  roll_back_change_of_owner([&] { return second_host.run(second_host.group->get_destination().resume_released(release)); });
+  roll_back_change_of_owner(
+      [&] { return second_host.run(second_host.group->get_destination().resume_released(release)); });
   const auto outcome = first_host.start(first_host.group->get_source().resolve_in_doubt());
 
   EXPECT_FALSE(simulation.run_until([&] { return outcome.is_ready(); }, 1min));
@@ -129,7 +130,8 @@ TEST_F(RebootedReplicaTest, ReleaseCarriesTheWitnessesOfTheFinalFlush) {
   storage.get_node(2).kill();
   const sim::DiskSnapshot snapshot = server.get_disk().take_snapshot();
   ASSERT_OK(first_host.write_block(0, 2));
-  ASSERT_OK_AND_ASSIGN(const auto release, first_host.run(first_host.group->get_source().release_ownership(kMigrationId, "host-2")));
+  ASSERT_OK_AND_ASSIGN(const auto release, first_host.run(first_host.group->get_source().release_ownership(
+                                               kMigrationId, "host-2")));
   first_host.restart_process();
   server.cut_power();
   server.get_disk().restore_snapshot(snapshot);
@@ -142,7 +144,8 @@ TEST_F(RebootedReplicaTest, ReleaseCarriesTheWitnessesOfTheFinalFlush) {
   simulation.run_for(10s);
   reset_connections(storage.get_admin_node());
   simulation.run_for(10ms);
-  EXPECT_EQ(storage.probe_replica(0, get_data_log().log_id()).value().status(), wire::LOG_STATUS_QUARANTINED);
+  EXPECT_EQ(storage.probe_replica(0, LogId(get_data_log().log_id())).value().status(),
+            wire::LOG_STATUS_QUARANTINED);
 }
 
 }  // namespace

@@ -95,6 +95,12 @@ wire::GroupLayout ReplicationCluster::create_group() {
   return group;
 }
 
+void ReplicationCluster::resize_disk(uint64_t size) {
+  wire::VolumeLayout& overlay = *layout.mutable_disks(0)->mutable_overlay();
+  overlay.set_size(size);
+  overlay.set_is_resized(true);
+}
+
 Result<> ReplicationCluster::acquire_group(Host& host, wire::OpenMode mode) {
   host.open_group(layout);
   return host.run(host.group->acquire_ownership(mode));

@@ -72,6 +72,8 @@ struct ReplicationCluster {
                               sim::SimulatedStorageOptions options = {.server_count = 4});
 
   wire::GroupLayout create_group();
+  // Changes only `layout`.
+  void resize_disk(uint64_t size);
   // Opens a new group on `host` and acquires it.
   Result<> acquire_group(Host& host, wire::OpenMode mode = wire::OPEN_MODE_ACQUIRE);
   // The steps of a handoff up to the release, and up to RESUMED.
@@ -139,7 +141,8 @@ class HandoffProtocolTest : public AttachedGroupTest, public testing::WithParamI
   wire::Release release_;
 };
 
-#define INSTANTIATE_FOR_HANDOFF_PROTOCOLS(suite) \
-  INSTANTIATE_TEST_SUITE_P(, suite, testing::Values(HandoffProtocol::kOneStep, HandoffProtocol::kTwoSteps), testing::PrintToStringParamName())
+#define INSTANTIATE_FOR_HANDOFF_PROTOCOLS(suite)                                                            \
+  INSTANTIATE_TEST_SUITE_P(, suite, testing::Values(HandoffProtocol::kOneStep, HandoffProtocol::kTwoSteps), \
+                           testing::PrintToStringParamName())
 
 }  // namespace handoff::replication

@@ -148,7 +148,8 @@ TEST_F(VirtualServerTest, KnownEndOfADelayedAttachCountsForNothingAfterAnotherAc
   storage.get_node(1).freeze();
 
   third_host.open_group(delayed_layout);
-  EXPECT_ERROR(third_host.run(third_host.group->acquire_ownership(wire::OPEN_MODE_ACQUIRE)), ErrorCode::kUnavailable);
+  EXPECT_ERROR(third_host.run(third_host.group->acquire_ownership(wire::OPEN_MODE_ACQUIRE)),
+               ErrorCode::kUnavailable);
 }
 
 TEST_F(VirtualServerTest, KnownEndOfAnAttachMakesNoUnconfirmedVoteCount) {
@@ -206,7 +207,8 @@ TEST_F(VirtualServerTest, SourceInDoubtDoesNotResumeAfterARevertHasErasedTheDest
 TEST_F(VirtualServerTest, OwnerDoesNotSupersedeATakeoverWhoseRecordsARevertHasErased) {
   simulation.get_topology().isolate_node(first_host.node);
   second_host.open_group(layout);
-  const Future<Result<>> takeover = second_host.start(second_host.group->acquire_ownership(wire::OPEN_MODE_TAKEOVER));
+  const Future<Result<>> takeover =
+      second_host.start(second_host.group->acquire_ownership(wire::OPEN_MODE_TAKEOVER));
   // All three have accepted the fence, and the takeover waits for the lease.
   simulation.run_for(1s);
   hide_by_revert([&] {
