@@ -12,7 +12,8 @@ constexpr Duration kSlotTimeout = 2s;
 
 DrainDestinations::DrainDestinations(Inventory& inventory, SharedReservations& reservations,
                                      const v1::DrainRequest& request)
-    : reservations_(reservations),
+    : hosts_(inventory.hosts),
+      reservations_(reservations),
       policy_(make_placement_policy(request)),
       is_part_of_rollout_(!request.rollout().empty()),
       selector_(inventory.hosts, inventory.watch_hosts(), policy_) {}
@@ -22,7 +23,8 @@ Result<std::shared_ptr<Host>> DrainDestinations::select_host(const Group& group,
   hints.is_allowed = [&](const Host& host) {
     return reservations_.capacity.has_unreserved_capacity(host, group);
   };
-  auto host = selector_.select_host(group.demand, hints);
+  const ResourceRequest demand = get_migration_demand(hosts_, group);
+  auto host = selector_.select_host(demand, hints);
   if (host || host.error().code != ErrorCode::kLimitExceeded) {
     reservations_.is_outdated |= !host;
     wait_start_time_.reset();
@@ -39,7 +41,7 @@ Result<std::shared_ptr<Host>> DrainDestinations::select_host(const Group& group,
   if (migration_count_ == 0) {
     hints.incoming_limit = {policy_.incoming_limit.max_total, 2 * policy_.incoming_limit.max_busy};
   }
-  return selector_.select_host(group.demand, hints);
+  return selector_.select_host(demand, hints);
 }
 
 void DrainDestinations::record_start(const Group& group) {

@@ -27,6 +27,7 @@ class DrainDestinations {
   void record_end(bool is_completed);
 
  private:
+  const HostMap& hosts_;
   SharedReservations& reservations_;
   PlacementPolicy policy_;
   bool is_part_of_rollout_;

@@ -47,6 +47,7 @@ HostMap copy_hosts(const HostMap& hosts) {
     Host& copy = *(copies[name] = std::make_shared<Host>());
     Inventory::edit_without_saving(copy) = host->record;
     copy.state = host->state;
+    copy.link_bytes_per_second = host->link_bytes_per_second;
     copy.load = host->load;
   }
   return copies;
@@ -76,14 +77,14 @@ CapacityReservations::Claims list_claims(const Inventory& inventory, const v1::D
   return claims;
 }
 
-Result<> plan_move(HostSelector& selector, CapacityReservations& reservations, HostNameSet& changed_names,
-                   const Group& group, const Host& source, v1::DrainPlan& plan) {
+Result<> plan_move(const HostMap& hosts, HostSelector& selector, CapacityReservations& reservations,
+                   HostNameSet& changed_names, const Group& group, const Host& source, v1::DrainPlan& plan) {
   if (!is_movable(group, source)) {
     return Failure(Error{ErrorCode::kFailedPrecondition, describe_blocking_group(group, source)});
   }
   const PlacementHints hints{
       .is_allowed = [&](const Host& host) { return reservations.has_unreserved_capacity(host, group); }};
-  ASSIGN_OR_RETURN(const auto destination, selector.select_host(group.demand, hints));
+  ASSIGN_OR_RETURN(const auto destination, selector.select_host(get_migration_demand(hosts, group), hints));
   reservations.release_reservation(group);
   destination->load.add_demand(group.demand);
   changed_names.insert(destination->get_name());
@@ -194,7 +195,8 @@ Task<Result<v1::DrainPlan>> plan_drain(const TermContext& context, HostClient& h
       }
     }
     for (const Group* group : list_groups_in_drain_order(inventory, source)) {
-      if (const Result<> move = plan_move(selector, reservations, *changed_names, *group, source, plan);
+      if (const Result<> move =
+              plan_move(current_hosts, selector, reservations, *changed_names, *group, source, plan);
           !move) {
         add_blocker(status, group->get_kind(), group->get_name(), move.error().message);
       }

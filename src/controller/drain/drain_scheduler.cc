@@ -3,6 +3,7 @@
 #include "base/common/log.h"
 #include "controller/drain/drain_report.h"
 #include "controller/state/cordons.h"
+#include "controller/state/vm_crashes.h"
 #include "protocol/enum_names.h"
 
 namespace handoff::controller {
@@ -55,7 +56,7 @@ void record_start(stored::DrainHost& record, const Inventory& inventory, const H
   for (const GroupId group_id : host.group_ids) {
     if (const stored::Group& group = inventory.groups.at(group_id)->record;
         group.has_vm() && group.has_owner()) {
-      (*record.mutable_restart_counts())[group_id] = group.restart_count();
+      (*record.mutable_interruption_counts())[group_id] = count_interruptions(group);
     }
   }
 }

@@ -5,6 +5,7 @@
 #include "base/io/backoff.h"
 #include "controller/drain/drain_order.h"
 #include "controller/drain/drain_report.h"
+#include "controller/state/vm_crashes.h"
 #include "protocol/enum_names.h"
 
 namespace handoff::controller {
@@ -190,7 +191,7 @@ void HostDrain::record_end(const v1::Migration& migration) {
     record->set_moved_memory_bytes(record->moved_memory_bytes() +
                                    std::min(sent_bytes, get_populated_memory_bytes(group)));
     if (!has_crashed(group)) {
-      record->mutable_restart_counts()->erase(group.get_id());
+      record->mutable_interruption_counts()->erase(group.get_id());
     }
   }
   if (migration.status().pause_ns() > 0 && record->pauses_ns_size() < kMaxPauseCount) {
@@ -213,9 +214,9 @@ void HostDrain::cancel_migrations(TimePoint& wake_time) {
 }
 
 bool HostDrain::has_crashed(const Group& group) const {
-  const auto initial = entry_.record.restart_counts().find(group.get_id());
-  return initial != entry_.record.restart_counts().end() &&
-         (group.record.restart_count() != initial->second ||
+  const auto initial = entry_.record.interruption_counts().find(group.get_id());
+  return initial != entry_.record.interruption_counts().end() &&
+         (count_interruptions(group.record) != initial->second ||
           (group.record.should_run() && !group.record.has_owner()));
 }
 
@@ -229,7 +230,7 @@ void HostDrain::add_metrics(v1::DrainHost& status) const {
   status.set_memory_bytes_at_start(entry_.record.moved_memory_bytes());
   status.set_memory_sent_bytes(entry_.record.sent_memory_bytes());
   status.set_memory_remaining_bytes(0);
-  for (const auto& [group_id, restart_count] : entry_.record.restart_counts()) {
+  for (const auto& [group_id, initial_count] : entry_.record.interruption_counts()) {
     if (const auto group = context_.inventory.find_group(GroupId(group_id)); group && has_crashed(**group)) {
       status.set_crashed_vm_count(status.crashed_vm_count() + 1);
       status.set_memory_bytes_at_start(
@@ -364,7 +365,7 @@ Task<> HostDrain::confirm_completion() {
     {
       const auto record = context_.inventory.edit_record(entry_);
       *record->mutable_status() = std::move(status);
-      record->clear_restart_counts();
+      record->clear_interruption_counts();
     }
     context_.inventory.notify_host_changed(host_->get_name());
     co_return;

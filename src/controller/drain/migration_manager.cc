@@ -115,7 +115,7 @@ Result<std::shared_ptr<const v1::Migration>> MigrationManager::start_migration(
     return make_error(ErrorCode::kFailedPrecondition, "source host {} is not up", source_name);
   }
   ASSIGN_OR_RETURN(const auto destination, inventory_.find_host(prototype.destination_host()));
-  RETURN_IF_ERROR(check_destination(*destination, group.demand));
+  RETURN_IF_ERROR(check_destination(*destination, get_migration_demand(inventory_.hosts, group)));
 
   // Hosts remember migration IDs. Following the wall clock keeps a recovered catalog from reusing one.
   const uint64_t wall_time_ms = context_.get_wall_time_ns() / 1'000'000;

@@ -55,19 +55,18 @@ bool CapacityReservations::pack_claims(const HostMap& hosts, std::vector<Claims>
   for (Claims& claims : claims_by_priority) {
     std::ranges::sort(claims, std::greater(), get_packing_rank);
     for (const Claim& claim : claims) {
+      const ResourceRequest demand = get_migration_demand(hosts, *claim.group);
       const auto best_fit = std::find_if(
           open_hosts.lower_bound(get_memory_bytes(claim)), open_hosts.end(), [&](const auto& entry) {
-            return claim.policy->accepts_host(*entry.second) &&
-                   check_destination(*entry.second, claim.group->demand) &&
-                   check_compatibility(*entry.second, claim.group->demand) &&
-                   !has_conflicting_reservation(*entry.second, claim.group->demand);
+            return claim.policy->accepts_host(*entry.second) && check_destination(*entry.second, demand) &&
+                   check_compatibility(*entry.second, demand) &&
+                   !has_conflicting_reservation(*entry.second, demand);
           });
       if (best_fit == open_hosts.end()) {
         is_complete = false;
         continue;
       }
       const Host& host = *open_hosts.extract(best_fit).mapped();
-      const ResourceRequest& demand = claim.group->demand;
       reservations_[claim.group->get_id()] = {host.get_name(), demand};
       ReservedLoad& reserved = reserved_loads_[host.get_name()];
       ++reserved.vm_count;

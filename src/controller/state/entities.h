@@ -32,6 +32,8 @@ struct ResourceRequest {
   std::vector<wire::BridgeRequirement> bridges;
   // The VM does not run yet, so an attempt on a host whose last report lacks its bridges interrupts nothing.
   bool is_boot = false;
+  // The source of a migration sends RAM in a stream that hosts of version 0.2.0 cannot receive.
+  bool needs_memory_stream = false;
   std::string vm_name;
   std::vector<std::string> anti_affinity_groups;
 };
@@ -87,7 +89,7 @@ struct Host : StoredEntity<stored::Host> {
   CounterRate writeback;
   CounterRate storage_reads;
   ReportedCounter base_reads;
-  // HostStatus.link_bytes_per_second.
+  // HostStatus.link_bytes_per_second. A reporting host lacks it only if its version is 0.2.0.
   std::optional<uint64_t> link_bytes_per_second;
   int64_t certificate_expiry_time_ns = 0;
   // Absent until the host has reported to this leader.

@@ -39,6 +39,12 @@ bool has_uplink_on_any_host(const HostMap& hosts, const std::string& bridge_name
 
 Result<> check_affinity_and_machine(const Host& host, const ResourceRequest& demand) {
   RETURN_IF_ERROR(check_anti_affinity(host, demand));
+  if (demand.needs_memory_stream && !host.link_bytes_per_second) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "host {} runs version 0.2.0, which cannot receive RAM from an upgraded host; upgrade it first",
+        host.get_name());
+  }
   return check_machine(host, demand);
 }
 
@@ -91,6 +97,14 @@ ResourceRequest get_boot_demand(const Group& group) {
     demand.machine->clear_boot();
   }
   demand.is_boot = true;
+  return demand;
+}
+
+ResourceRequest get_migration_demand(const HostMap& hosts, const Group& group) {
+  ResourceRequest demand = group.demand;
+  const auto source = hosts.find(group.record.owner().host());
+  demand.needs_memory_stream =
+      demand.memory_bytes > 0 && source != hosts.end() && source->second->link_bytes_per_second.has_value();
   return demand;
 }
 

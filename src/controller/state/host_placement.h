@@ -43,6 +43,8 @@ Result<> check_anti_affinity(const Host& host, const ResourceRequest& demand);
 
 // Returns the demand of a VM that is about to boot, and so does not depend on its previous boot.
 ResourceRequest get_boot_demand(const Group& group);
+// Returns the demand of a group that is about to migrate from its owner.
+ResourceRequest get_migration_demand(const HostMap& hosts, const Group& group);
 
 // Fails, naming the cause, unless the host reports, reaches storage, is not cordoned, has capacity for
 // `demand` and satisfies its anti-affinity groups. Unlike a selector, it accepts a host that is unhealthy

@@ -3,10 +3,11 @@
 namespace handoff::controller {
 namespace {
 
-void add_crashes(stored::Host& host, const Group& group, uint64_t crash_count) {
+void add_crashes(Inventory& inventory, stored::Host& host, Group& group, uint64_t crash_count) {
   stored::VmCrashes& crashes = *host.mutable_vm_crashes();
   crashes.set_count(crashes.count() + crash_count);
   crashes.set_last_vm(group.get_name());
+  inventory.edit_record(group)->set_total_crash_count(group.record.total_crash_count() + crash_count);
 }
 
 }  // namespace
@@ -18,7 +19,7 @@ void count_vm_crash(Inventory& inventory, Group& group) {
     return;
   }
   const auto batch = inventory.begin_batch();
-  add_crashes(*inventory.edit_record(**host), group, 1);
+  add_crashes(inventory, *inventory.edit_record(**host), group, 1);
   inventory.edit_record(group)->set_counted_crash_epoch(record.epoch());
 }
 
@@ -32,7 +33,7 @@ void count_guest_faults(Inventory& inventory, Host& host, const wire::HostStatus
       const uint64_t count = counts[reported.group_id()] = reported.vm_fault_count();
       if (const uint64_t previous_count = previous_counts[reported.group_id()]; count != previous_count) {
         // A lower count is that of a new copy of the VM.
-        add_crashes(inventory.edit_without_saving(host), **group,
+        add_crashes(inventory, inventory.edit_without_saving(host), **group,
                     count > previous_count ? count - previous_count : count);
       }
     }

@@ -63,7 +63,6 @@ TEST_F(CordonTest, RolloutRemovesOnlyItsOwnCordon) {
       is_refused("StartDrain", "hosts: 'host-0' rollout: 'night'", kFailedPrecondition, "not cordoned"));
 }
 
-<<<<<<< released
 TEST_F(CordonTest, DrainThatTheOperatorJoinsIsNoLongerTheRollouts) {
   create_vms("host-0", 4);
   put_rollout("DRAINING");
@@ -75,8 +74,6 @@ TEST_F(CordonTest, DrainThatTheOperatorJoinsIsNoLongerTheRollouts) {
   EXPECT_EQ(call<v1::Drain>("GetDrain", "id: 1").request().rollout(), "");
 }
 
-||||||| 3101ec1
-=======
 TEST_F(CordonTest, RolloutRemovesACordonThatIsNewerThanItsRestoredRecord) {
   put_rollout("PENDING");
   const auto backup = controllers.get_store().create_backup();
@@ -91,7 +88,6 @@ TEST_F(CordonTest, RolloutRemovesACordonThatIsNewerThanItsRestoredRecord) {
   EXPECT_THAT(list_owners(), IsEmpty());
 }
 
->>>>>>> f59c5a9
 TEST_F(CordonTest, CordonOfAFailedHostPassesToTheOperator) {
   const std::function<void()> releases[] = {[&] { put_rollout("SKIPPED"); },
                                             [&] { put_rollout("FAILED", "is_cancelled: true"); }};
