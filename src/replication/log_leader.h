@@ -54,6 +54,7 @@ class LogLeader final : private ReplicaSender::Leader {
   // Returns nullptr if all records have committed.
   const WindowRecord* find_last_uncommitted_record() const;
   Sequence get_last_sequence() const { return window_.get_last_sequence(); }
+  size_t count_uncommitted_records() const { return get_last_sequence() - window_.get_committed_sequence(); }
   // Tells the replicas the commit sequence now, instead of once the log is idle.
   void announce_commit();
   bool is_fully_replicated() const;

@@ -219,11 +219,23 @@ bool ReplicatedLog::has_capacity(Channel channel) const {
   return channel == kUrgentChannel || (channel == kGuestChannel && deferred_cost_ <= kMaxGuestBacklogBytes);
 }
 
+size_t ReplicatedLog::count_uncommitted_records() const {
+  return deferred_records_.size() + (leader_ ? leader_->count_uncommitted_records() : 0);
+}
+
 Task<Result<>> ReplicatedLog::wait_for_capacity(Channel channel, bool has_data) {
   while (true) {
     CO_RETURN_IF_ERROR(has_data ? co_await check_free_space() : replicas_.get_status());
     if (has_capacity(channel)) {
       co_return {};
+    }
+    if (!has_data) {
+      // A discard must reach the log even behind a backlog that full servers refuse, to free their space.
+      if (const Result<> space = co_await check_free_space(); !space) {
+        const bool is_admitted = space.error().code == ErrorCode::kNoSpace &&
+                                 count_uncommitted_records() < kMaxDiscardBacklogCount;
+        co_return is_admitted ? replicas_.get_status() : space;
+      }
     }
     // A replica becomes slow without an event.
     co_await replicas_.get_backlog_condition().wait_until(get_time() + storage_client::kHealthCheckInterval);

@@ -7,6 +7,10 @@
 
 namespace handoff::replication {
 
+// A log with a full replica admits discards up to this many uncommitted records. With their copies, they stay
+// below the tail limit of storage.
+inline constexpr size_t kMaxDiscardBacklogCount = 16384;
+
 // One holder's handle to a log, across the epochs in which it leads that log.
 class ReplicatedLog {
  public:
@@ -61,6 +65,7 @@ class ReplicatedLog {
   Result<> check_fence_can_succeed(const QuorumResponse& poll, Epoch epoch) const;
 
   bool has_capacity(Channel channel) const;
+  size_t count_uncommitted_records() const;
 
   ReplicaSet replicas_;
   LogObserver observer_;

@@ -56,7 +56,8 @@ class VolumeStore {
   virtual Task<Result<>> check_free_space(size_t log_index) = 0;
   // Must precede each append, without a suspension in between. Bulk traffic waits until the log's earlier
   // records are on their way to every healthy replica, and guest traffic only if a quorum is far behind.
-  // Switchover traffic never waits. If byte_count > 0, it also fails as check_free_space does.
+  // Switchover traffic never waits. If byte_count > 0, it also fails as check_free_space does. A
+  // discard does not wait behind records that full servers refuse, and fails with kNoSpace behind too many.
   virtual Task<Result<>> wait_for_capacity(size_t log_index, uint64_t byte_count,
                                            wire::TrafficClass traffic_class) = 0;
   // Assigns the log's next sequence before it returns. Futures become ready in sequence order, when the

@@ -78,6 +78,27 @@ TEST_F(RefusedRecordTest, ThousandsOfSmallDiscardsDoNotBlockALargeOne) {
   EXPECT_OK(first_host.run(start_discard(list_first_records(48)).wait(), 10s));
 }
 
+TEST_F(RefusedRecordTest, DiscardsAreAdmittedBehindARefusedBacklogUpToALimit) {
+  for (int count = 0; count < 40; ++count) {
+    start_next_write();
+  }
+  const auto wait_for_capacity = [&] {
+    return first_host.run(first_host.group->get_disk(0).wait_for_capacity(0, 0, wire::TRAFFIC_CLASS_GUEST),
+                          1s);
+  };
+  const Duration start_time = simulation.get_elapsed_time();
+  for (int count = 0; count < 5000; ++count) {
+    ASSERT_OK(wait_for_capacity());
+    start_discard({400});
+  }
+  EXPECT_LT(simulation.get_elapsed_time() - start_time, 5s);
+
+  for (size_t count = 5000; count < kMaxDiscardBacklogCount; ++count) {
+    start_discard({400});
+  }
+  EXPECT_ERROR(wait_for_capacity(), ErrorCode::kNoSpace);
+}
+
 TEST_F(RefusedRecordTest, DiscardStartsNoEpochWithoutAQuorum) {
   storage.get_node(1).kill();
   storage.get_node(2).kill();
