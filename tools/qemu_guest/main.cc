@@ -149,7 +149,6 @@ void send_heartbeats(const std::stop_token& token, const Load& load, const char*
   }
 }
 
-<<<<<<< released
 // Overwrites 512 KiB of the raw disk without pause, and reads each version back.
 void rewrite_raw_range(const std::stop_token& stop_token, uint64_t writer_index) {
   const BlockFile disk("/dev/vda", O_DIRECT);
@@ -168,12 +167,7 @@ void rewrite_raw_range(const std::stop_token& stop_token, uint64_t writer_index)
   }
 }
 
-void run_until_power_button(Verifier& verifier, int button_descriptor) {
-||||||| 3101ec1
-void run_until_power_button(Verifier& verifier, int button_descriptor) {
-=======
 void run_until_power_button(Verifier& verifier, Load& load, int button_descriptor) {
->>>>>>> f59c5a9
   const auto interval_ms = static_cast<int>(get_setting("interval_ms", 4));
   pollfd button{.fd = button_descriptor, .events = POLLIN};
   for (uint64_t status_count = 1;; ++status_count) {
@@ -208,16 +202,11 @@ void verify_disks(int button_descriptor) {
       load.memory.rewrite_pages(token, rewritten_count, get_setting("rewrite_mib_per_second", 0));
     }));
   }
-<<<<<<< released
   // A request that is never answered keeps this function from returning.
   std::vector<std::jthread> writers;
   while (writers.size() < get_setting("raw_writer_count", 0)) {
     writers.emplace_back(rewrite_raw_range, writers.size());
   }
-  run_until_power_button(verifier, button_descriptor);
-||||||| 3101ec1
-  run_until_power_button(verifier, button_descriptor);
-=======
   if (const char* address = secure_getenv("client")) {
     threads.push_back(start_thread(
         [&load, address](const std::stop_token& token) { send_heartbeats(token, load, address); }));
@@ -225,7 +214,6 @@ void verify_disks(int button_descriptor) {
   run_until_power_button(verifier, load, button_descriptor);
   threads.clear();
   load.memory.verify_pages();
->>>>>>> f59c5a9
   verifier.verify_all_blocks();
   verifier.print_status("finished");
 }

@@ -70,6 +70,8 @@ struct VmConfig {
   std::function<void(bool)> set_pinned;
   // For create_incoming_vm.
   std::optional<ExternalStart> external_start;
+  // Like interrupt_requests, for a hypervisor that would report a failed read to the guest. Reads continue.
+  std::function<void()> interrupt_writes;
 };
 
 // The disk requests that a guest has submitted and that have not completed.

@@ -45,6 +45,9 @@ class MemoryLink {
   // the copy should wait.
   virtual bool report_external_copy(uint64_t sent_bytes) = 0;
   virtual void set_priority(MemoryPriority priority) = 0;
+  // While enabled, each channel continues to read a little even if it cannot send, which unblocks the
+  // hypervisor's writes. The link fails when a channel has buffered too much.
+  virtual void set_read_ahead(bool is_enabled) = 0;
   // After sent_bytes in total, the copy waits until it has reserved the switchover on both hosts. Only one VM
   // of a source or of a destination has that reservation. It ends with the channels, or at a higher offset.
   virtual void set_switchover_offset(uint64_t sent_bytes) = 0;

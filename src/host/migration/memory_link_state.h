@@ -22,6 +22,8 @@ class MemoryLinkState {
   void request_switchover(TimePoint now);
   bool can_switch_over(TimePoint now);
   bool is_final_pass() const { return priority_ == hypervisor::MemoryPriority::kFinalPass; }
+  void set_read_ahead(bool is_enabled) { should_read_ahead_ = is_enabled; }
+  bool should_read_ahead() const { return should_read_ahead_; }
   void set_paused(bool is_paused);
   void set_byte_limit(uint64_t byte_count);
   // Called by a channel that has a chunk. Returns true if the chunk must wait for admission or other traffic.
@@ -58,6 +60,7 @@ class MemoryLinkState {
 
   const std::shared_ptr<LinkPriority> link_priority_;
   std::atomic<hypervisor::MemoryPriority> priority_ = hypervisor::MemoryPriority::kNormal;
+  std::atomic<bool> should_read_ahead_ = false;
   mutable std::mutex mutex_;
   // For the final pass or for a busy guest, according to priority_.
   LinkPriority::Claim claim_;

@@ -16,6 +16,9 @@ namespace {
 constexpr Duration kStallTimeout = 5s;
 // How soon a channel closes after another has failed.
 constexpr Duration kWatchInterval = 50ms;
+// A channel reads ahead by one chunk in each interval.
+constexpr Duration kReadAheadInterval = 5ms;
+constexpr size_t kMaxReadAheadSize = 16 * kMiB;
 
 // Runs on one transfer thread.
 class ChannelSender {
@@ -25,7 +28,8 @@ class ChannelSender {
 
   // Succeeds once `input` has ended and the destination has acknowledged all of it.
   Task<Result<>> run() {
-    return race_tasks(send_chunks(), race_tasks(receive_acknowledgements(), watch_link()));
+    return race_tasks(race_tasks(send_chunks(), read_ahead()),
+                      race_tasks(receive_acknowledgements(), watch_link()));
   }
 
  private:
@@ -35,19 +39,63 @@ class ChannelSender {
     std::optional<flow::Window::Permit> permit;
   };
 
-  Task<Result<>> send_chunks() {
-    while (true) {
-      const Buffer buffer = Buffer::allocate(
-          state_.is_final_pass() ? kMaxChunkSize : std::min(window_.get_transfer_size(), kMaxChunkSize));
-      const Result<size_t> size = co_await input_.read_some(buffer);
-      if (!size) {
-        break;
+  // Appends to unsent_ unless the input has ended. Precondition: the caller holds input_lock_.
+  Task<> read_chunk(size_t max_size) {
+    const Buffer buffer = Buffer::allocate(max_size);
+    if (const Result<size_t> size = co_await input_.read_some(buffer)) {
+      unsent_.push_back(buffer.slice(0, *size));
+      unsent_bytes_ += *size;
+    }
+  }
+
+  // Returns nullopt at the end of the input.
+  Task<std::optional<Buffer>> take_chunk() {
+    if (unsent_.empty()) {
+      const Semaphore::Permit lock = co_await input_lock_.acquire();
+      if (unsent_.empty()) {
+        co_await read_chunk(get_chunk_size());
       }
-      std::optional<flow::Window::Permit> permit = co_await wait_for_turn(*size);
-      const ChunkHeader header{.size = *size, .is_final_pass = !permit};
-      sent_bytes_ += *size;
+    }
+    if (unsent_.empty()) {
+      co_return std::nullopt;
+    }
+    // A chunk that was read ahead may exceed the window.
+    Buffer& first = unsent_.front();
+    const Buffer chunk = first.slice(0, std::min(first.size(), get_chunk_size()));
+    if (first = first.slice(chunk.size(), first.size() - chunk.size()); first.size() == 0) {
+      unsent_.pop_front();
+    }
+    unsent_bytes_ -= chunk.size();
+    co_return chunk;
+  }
+
+  size_t get_chunk_size() const {
+    return state_.is_final_pass() ? kMaxChunkSize : std::min(window_.get_transfer_size(), kMaxChunkSize);
+  }
+
+  // Returns only with an error.
+  Task<Result<>> read_ahead() {
+    while (true) {
+      co_await sleep_for(kReadAheadInterval);
+      if (!state_.should_read_ahead()) {
+        continue;
+      }
+      if (unsent_bytes_ >= kMaxReadAheadSize) {
+        co_return make_error(ErrorCode::kTimeout,
+                             "the hypervisor does not answer while its memory channel is blocked");
+      }
+      const Semaphore::Permit lock = co_await input_lock_.acquire();
+      co_await read_chunk(kMaxChunkSize);
+    }
+  }
+
+  Task<Result<>> send_chunks() {
+    while (const std::optional<Buffer> chunk = co_await take_chunk()) {
+      std::optional<flow::Window::Permit> permit = co_await wait_for_turn(chunk->size());
+      const ChunkHeader header{.size = chunk->size(), .is_final_pass = !permit};
+      sent_bytes_ += chunk->size();
       chunks_.push_back({sent_bytes_, std::move(permit)});
-      BufferList output{encode_fields(header), buffer.slice(0, *size)};
+      BufferList output{encode_fields(header), *chunk};
       CO_RETURN_IF_ERROR(co_await peer_.write_all(std::move(output)));
     }
     while (!chunks_.empty()) {
@@ -117,6 +165,10 @@ class ChannelSender {
   MemoryLinkState& state_;
   BandwidthLimiter& limiter_;
   flow::Window window_;
+  Semaphore input_lock_{1};
+  // Read and not yet taken by send_chunks.
+  std::deque<Buffer> unsent_;
+  size_t unsent_bytes_ = 0;
   uint64_t sent_bytes_ = 0;
   // Sent and not acknowledged.
   std::deque<Chunk> chunks_;

@@ -33,6 +33,7 @@ class MemorySender final : public hypervisor::MemoryLink {
   void set_priority(hypervisor::MemoryPriority priority) override {
     state_->set_priority(priority, get_time());
   }
+  void set_read_ahead(bool is_enabled) override { state_->set_read_ahead(is_enabled); }
   void set_switchover_offset(uint64_t sent_bytes) override { state_->set_switchover_offset(sent_bytes); }
   void request_switchover() override { state_->request_switchover(get_time()); }
   bool can_switch_over() override { return state_->can_switch_over(get_time()); }

@@ -31,17 +31,9 @@ Result<> add_boot_file(Arguments& arguments, std::string option_name, const std:
   return {};
 }
 
-<<<<<<< released
-void add_disk(Arguments& arguments, const hypervisor::DiskAttachment& disk, size_t disk_index) {
-  const std::string node_name = get_node_name(disk_index);
-||||||| 3101ec1
-void add_disk(Arguments& arguments, const hypervisor::DiskAttachment& disk, size_t disk_index) {
-  const std::string node_name = fmt::format("disk{}", disk_index);
-=======
 void add_disk(Arguments& arguments, const hypervisor::DiskAttachment& disk, size_t disk_index,
               bool has_serial) {
-  const std::string node_name = fmt::format("disk{}", disk_index);
->>>>>>> f59c5a9
+  const std::string node_name = get_node_name(disk_index);
   add_option(arguments, "-blockdev",
              format_json({{"driver", "nbd"},
                           {"node-name", node_name},
@@ -84,27 +76,22 @@ std::string format_cpu_topology(const wire::VmSpec& spec) {
 
 }  // namespace
 
-<<<<<<< released
 std::string get_node_name(size_t disk_index) { return fmt::format("disk{}", disk_index); }
 
-Result<Arguments> make_common_arguments(const hypervisor::VmConfig& config,
-                                        const InstanceDirectory& directory, bool is_incoming) {
-  const wire::VmSpec& spec = config.spec;
-  RETURN_IF_ERROR(validate_spec(spec));
-||||||| 3101ec1
-Result<Arguments> make_common_arguments(const hypervisor::VmConfig& config,
-                                        const InstanceDirectory& directory, bool is_incoming) {
-  const wire::VmSpec& spec = config.spec;
-  RETURN_IF_ERROR(validate_spec(spec));
-=======
 Arguments make_control_arguments(const InstanceDirectory& directory) {
->>>>>>> f59c5a9
   Arguments arguments;
   add_option(arguments, "-pidfile", directory.get_pid_path());
   add_option(arguments, "-chardev",
              "socket,id=control,server=on,wait=off,path=" + escape_commas(directory.get_monitor_path()));
   add_option(arguments, "-mon", "chardev=control,mode=control");
-<<<<<<< released
+  return arguments;
+}
+
+Result<Arguments> make_common_arguments(const hypervisor::VmConfig& config,
+                                        const InstanceDirectory& directory, bool is_incoming) {
+  const wire::VmSpec& spec = config.spec;
+  RETURN_IF_ERROR(validate_spec(spec));
+  Arguments arguments = make_control_arguments(directory);
   add_option(arguments, "-chardev",
              fmt::format("socket,id={},server=on,wait=off,path={},logfile={}", kEventDevice,
                          escape_commas(directory.get_event_monitor_path()),
@@ -114,31 +101,16 @@ Arguments make_control_arguments(const InstanceDirectory& directory) {
       spec.qemu().uses_libvirt() ? ",logfile=" + escape_commas(directory.get_console_log_path()) : "";
   add_option(arguments, "-chardev",
              fmt::format("ringbuf,id={},size={}{}", kConsoleDevice, kConsoleSize, log_option));
-||||||| 3101ec1
-  add_option(arguments, "-chardev", fmt::format("ringbuf,id={},size={}", kConsoleDevice, kConsoleSize));
-=======
-  return arguments;
-}
-
-Result<Arguments> make_common_arguments(const hypervisor::VmConfig& config,
-                                        const InstanceDirectory& directory, bool is_incoming) {
-  const wire::VmSpec& spec = config.spec;
-  RETURN_IF_ERROR(validate_spec(spec));
-  Arguments arguments = make_control_arguments(directory);
-  add_option(arguments, "-chardev", fmt::format("ringbuf,id={},size={}", kConsoleDevice, kConsoleSize));
->>>>>>> f59c5a9
   add_option(arguments, "-serial", fmt::format("chardev:{}", kConsoleDevice));
   const wire::QemuBoot& boot = spec.qemu().machine().boot();
   if (boot.host_cpu_digest() == 0) {
     // Otherwise QEMU only warns about the CPU features that the host lacks.
     add_option(arguments, "-global", "x86_64-cpu.enforce=on");
   }
-  if (boot.device_set_version() >= 1) {
-    // QEMU reports a panic and lets the guest continue, so that its own reboot or crash dump works.
-    add_option(arguments, "-device", "pvpanic");
-    add_option(arguments, "-action", "panic=none");
-  }
-  if (boot.device_set_version() >= 2) {
+  // QEMU reports a panic and lets the guest continue, so that its own reboot or crash dump works.
+  add_option(arguments, "-device", "pvpanic");
+  add_option(arguments, "-action", "panic=none");
+  if (boot.device_set_version() >= 3) {
     // QEMU discards the pages that the guest reports as free, so a migration finds zeros there. The address
     // is an unused function of the chipset's slot.
     add_option(arguments, "-device", "virtio-balloon-pci,free-page-reporting=on,bus=pcie.0,addr=1f.4");

@@ -34,12 +34,8 @@ class Console {
   void append_output(std::string_view new_output);
 
   QmpClient& monitor_;
-<<<<<<< released
-  uint64_t id_ = 0;
-||||||| 3101ec1
-=======
   bool has_ring_buffer_;
->>>>>>> f59c5a9
+  uint64_t id_ = 0;
   uint64_t start_offset_ = 0;
   std::string output_;
   std::string log_path_;

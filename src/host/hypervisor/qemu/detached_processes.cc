@@ -57,7 +57,8 @@ Result<> DetachedProcesses::open_or_kill_processes(const std::string& directory,
   for (const pid_t pid : pids) {
     ASSIGN_OR_RETURN(const std::string path, read_instance_path(pid));
     if (!path.empty() && !processes_.contains(path) &&
-        (instance_paths.contains(path) || is_in_directory(pid, path, directory))) {
+        (instance_paths.contains(path) || is_in_directory(pid, path, directory)) &&
+        !InstanceDirectory{path}.is_unsupervised()) {
       RETURN_IF_ERROR(kill_process(pid, path));
     }
   }

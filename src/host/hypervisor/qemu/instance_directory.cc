@@ -16,14 +16,9 @@
 namespace handoff::qemu {
 namespace {
 
-<<<<<<< released
 constexpr off_t kLogTailSize = 400;
 // QEMU's ShutdownCause guest-shutdown.
 constexpr std::string_view kPowerOffTrace = "qemu_system_shutdown_request reason=6";
-||||||| 3101ec1
-constexpr std::streamoff kLogTailSize = 400;
-=======
-constexpr std::streamoff kLogTailSize = 400;
 constexpr char kRecordName[] = "/process";
 constexpr char kUnsupervisedName[] = "/unsupervised";
 
@@ -40,7 +35,6 @@ Result<> create_own_file(const std::string& path, const std::string& contents) {
   RETURN_IF_ERROR(uring::check_system_call(file.get(), "create", path));
   return uring::check_system_call(write(file.get(), contents.data(), contents.size()), "write", path);
 }
->>>>>>> f59c5a9
 
 }  // namespace
 
@@ -118,20 +112,15 @@ void InstanceDirectory::remove_files() const {
   std::filesystem::remove_all(path, ignored);
 }
 
-<<<<<<< released
+void InstanceDirectory::remove_unneeded_files() const {
+  if (const auto process = find_process();
+      has_recorded_process() || (!process && process.error().code == ErrorCode::kNotFound)) {
+    remove_files();
+  }
+}
+
 void InstanceDirectory::start_removal() const {
   uring::get_process_workers().enqueue([directory = *this] { directory.kill_process_and_remove_files(); });
 }
 
-||||||| 3101ec1
-=======
-// The socket has inherited the directory's group.
-Result<> share_socket(const std::string& address) {
-  const std::string path = address.substr(address.find('/'));
-  return uring::check_system_call(
-      fchmodat(AT_FDCWD, path.c_str(), S_IRUSR | S_IWUSR | S_IRGRP | S_IWGRP, AT_SYMLINK_NOFOLLOW), "chmod",
-      path);
-}
-
->>>>>>> f59c5a9
 }  // namespace handoff::qemu

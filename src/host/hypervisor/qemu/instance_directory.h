@@ -15,13 +15,8 @@ struct InstanceDirectory {
   std::string get_event_monitor_path() const { return path + "/ev"; }
   std::string get_event_log_path() const { return path + "/events"; }
   std::string get_incoming_memory_address() const { return "unix:" + path + "/in"; }
-<<<<<<< released
-||||||| 3101ec1
-  std::string get_outgoing_memory_address() const { return "unix:" + path + "/out"; }
-=======
   std::string get_outgoing_memory_address() const { return "unix:" + path + "/out"; }
   std::string get_gate_path() const { return path + "/gate"; }
->>>>>>> f59c5a9
   std::string get_pid_path() const { return path + "/pid"; }
   std::string get_log_path() const { return path + "/log"; }
   // Only under libvirt, which ends QEMU at a power-off.
@@ -43,16 +38,12 @@ struct InstanceDirectory {
   bool has_guest_powered_off() const;
   // A QEMU that has not yet locked the PID file exits, because it cannot create its files.
   void kill_process_and_remove_files() const;
-<<<<<<< released
   // The same in the background.
   void start_removal() const;
-||||||| 3101ec1
-=======
   void remove_files() const;
->>>>>>> f59c5a9
+  // For an unsupervised process. While it runs with the PID file of this directory in its arguments, only the
+  // marker of set_unsupervised distinguishes it from an orphan, so the files then remain.
+  void remove_unneeded_files() const;
 };
-
-// Lets a QEMU with another user connect to the socket at `address`, which is in an instance directory.
-Result<> share_socket(const std::string& address);
 
 }  // namespace handoff::qemu

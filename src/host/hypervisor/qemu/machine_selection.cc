@@ -31,26 +31,14 @@ Result<> check_support(const wire::QemuSupport& support, const wire::QemuMachine
 
 }  // namespace
 
-Result<wire::QemuMachine> select_boot_machine(const wire::QemuSupport& support, const wire::QemuSpec& spec,
-                                              uint32_t vcpu_count) {
+Result<wire::QemuMachine> select_boot_machine(const wire::QemuSupport& support, const wire::QemuSpec& spec) {
   wire::QemuMachine machine = wire::apply_machine_defaults(support, spec.machine());
   machine.clear_boot();
   RETURN_IF_ERROR(check_support(support, machine));
   wire::QemuBoot& boot = *machine.mutable_boot();
-<<<<<<< released
-  // With one possible vCPU, tcg omits the memory barrier of a locked instruction, and a guest can then miss a
-  // virtio interrupt. Other guests get no empty socket, which would keep them from hosts of earlier releases.
-  boot.set_device_set_version(machine.accelerator() == "tcg" && vcpu_count == 1 ? 2 : 1);
+  boot.set_device_set_version(kDeviceSetVersion);
   // libvirt chooses its own QEMU, whose version is unknown.
   boot.set_allows_older_qemu(support.needs_memory_padding() || spec.uses_libvirt());
-||||||| 3101ec1
-  boot.set_device_set_version(kDeviceSetVersion);
-  // libvirt chooses its own QEMU, whose version is unknown.
-  boot.set_has_memory_padding(machine.accelerator() == "tcg" &&
-                              (support.needs_memory_padding() || spec.uses_libvirt()));
-=======
-  boot.set_device_set_version(kDeviceSetVersion);
->>>>>>> f59c5a9
   boot.set_host_cpu_digest(get_host_cpu_digest(support, machine));
   return machine;
 }
@@ -60,10 +48,6 @@ Result<> check_incoming_machine(const wire::QemuSupport& support, const wire::Qe
   // A source that records no boot has the first device set.
   machine.mutable_boot();
   return check_support(support, machine);
-}
-
-bool needs_single_pass(const wire::QemuMachine& machine, bool is_before_qemu_9) {
-  return machine.accelerator() == "tcg" && (is_before_qemu_9 || machine.boot().has_memory_padding());
 }
 
 // With padding, QEMU takes up to about 1 s for each GiB of RAM and each vCPU.
@@ -86,8 +70,11 @@ Result<> check_freeze_fits(const wire::VmSpec& spec, Duration pause_deadline) {
       format_duration(estimate_freeze(spec)), format_duration(pause_deadline));
 }
 
+bool needs_memory_padding(uint64_t qemu_major_version) { return qemu_major_version < 9; }
+
 bool needs_single_pass(const wire::QemuMachine& machine, uint64_t qemu_major_version) {
-  return machine.accelerator() == "tcg" && (qemu_major_version < 9 || machine.boot().has_memory_padding());
+  return machine.accelerator() == "tcg" &&
+         (needs_memory_padding(qemu_major_version) || machine.boot().has_memory_padding());
 }
 
 }  // namespace handoff::qemu

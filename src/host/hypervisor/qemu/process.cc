@@ -54,7 +54,6 @@ Result<> Process::adopt(bool is_owned) {
   return is_detached_ ? Result<>() : kill_pipe_.arm(subprocess_->get_identity().pid);
 }
 
-<<<<<<< released
 Task<Result<>> Process::supervise(std::string supervisor_socket_path,
                                   std::shared_ptr<hypervisor::RunDeadline> deadline) {
   // While this connection is open, the supervisor runs, and the next one needs no write to the file system.
@@ -65,17 +64,10 @@ Task<Result<>> Process::supervise(std::string supervisor_socket_path,
 
 Result<> Process::supervise_now(std::string supervisor_socket_path,
                                 std::shared_ptr<hypervisor::RunDeadline> deadline) {
-||||||| 3101ec1
-Result<> Process::supervise(std::string supervisor_socket_path,
-                            std::shared_ptr<hypervisor::RunDeadline> deadline) {
-=======
-Result<> Process::supervise(std::string supervisor_socket_path,
-                            std::shared_ptr<hypervisor::RunDeadline> deadline) {
   if (is_detached_) {
     RETURN_IF_ERROR(kill_pipe_.arm(subprocess_->get_identity().pid));
     is_detached_ = false;
   }
->>>>>>> f59c5a9
   supervisor::prefer_as_oom_victim(subprocess_->get_identity().pid);
   ASSIGN_OR_RETURN(supervision_,
                    supervisor::Supervision::start({std::move(supervisor_socket_path)},

@@ -16,31 +16,17 @@ class Process {
   Process(const Process&) = delete;
   Process& operator=(const Process&) = delete;
 
-<<<<<<< released
   Task<Result<>> start(std::vector<std::string> arguments,
                        std::vector<uring::SharedDescriptor> inherited_descriptors);
-  // Takes over the running process of the directory.
-  Result<> adopt();
-  // After start or adopt. `deadline` stays in force after detach.
+  // Takes over the running process of the directory. Unless is_owned, it starts out detached.
+  Result<> adopt(bool is_owned = true);
+  // After start or adopt. It ends a detachment. `deadline` stays in force after detach.
   Task<Result<>> supervise(std::string supervisor_socket_path,
                            std::shared_ptr<hypervisor::RunDeadline> deadline);
   // The same for a guest whose earlier deadline must be replaced before the host's first report. It may
   // block.
   Result<> supervise_now(std::string supervisor_socket_path,
                          std::shared_ptr<hypervisor::RunDeadline> deadline);
-||||||| 3101ec1
-  Result<> start(std::vector<std::string> arguments, std::vector<int> inherited_descriptors = {});
-  // Takes over the running process of the directory.
-  Result<> adopt();
-  // After start or adopt. `deadline` stays in force after detach.
-  Result<> supervise(std::string supervisor_socket_path, std::shared_ptr<hypervisor::RunDeadline> deadline);
-=======
-  Result<> start(std::vector<std::string> arguments, std::vector<int> inherited_descriptors = {});
-  // Takes over the running process of the directory. Unless is_owned, it starts out detached.
-  Result<> adopt(bool is_owned = true);
-  // After start or adopt. It ends a detachment. `deadline` stays in force after detach.
-  Result<> supervise(std::string supervisor_socket_path, std::shared_ptr<hypervisor::RunDeadline> deadline);
->>>>>>> f59c5a9
   Result<> detach();
   // Detaches the process, and ends its supervision.
   Result<> release();

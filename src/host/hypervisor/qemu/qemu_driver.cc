@@ -27,37 +27,18 @@ using hypervisor::VmConfig;
 
 Result<std::vector<std::string>> read_arguments(const InstanceDirectory& directory) {
   ASSIGN_OR_RETURN(const uring::ProcessHandle process, directory.find_process());
-<<<<<<< released
   return uring::read_process_arguments(process.get_identity().pid);
-||||||| 3101ec1
-  std::ifstream file(fmt::format("/proc/{}/cmdline", process.get_identity().pid));
-  std::vector<std::string> arguments;
-  for (std::string argument; std::getline(file, argument, '\0');) {
-    arguments.push_back(argument);
-  }
-  return arguments;
-=======
-  return uring::read_process_strings(process.get_identity().pid, "cmdline");
->>>>>>> f59c5a9
 }
 
 class QemuDriver final : public hypervisor::Hypervisor {
  public:
-<<<<<<< released
   QemuDriver(Runtime& runtime, Options options, const SupportProbe& probe, BridgeProbe& bridge_probe,
              DetachedProcesses& detached_processes, std::string directory)
-      : runtime_(runtime),
-        options_(std::move(options)),
+      : context_{runtime, std::move(options)},
         probe_(probe),
         bridge_probe_(bridge_probe),
         detached_processes_(detached_processes),
-        directory_(std::move(directory)) {}
-||||||| 3101ec1
-  QemuDriver(Runtime& runtime, Options options, const SupportProbe& probe, std::string directory)
-      : runtime_(runtime), options_(std::move(options)), probe_(probe), directory_(std::move(directory)) {}
-=======
-  QemuDriver(Runtime& runtime, Options options, const SupportProbe& probe, std::string directory)
-      : context_{runtime, std::move(options)}, probe_(probe), directory_(std::move(directory)) {
+        directory_(std::move(directory)) {
     context_.user = find_user(context_.options.user_name).value_or(std::nullopt);
   }
   ~QemuDriver() override { context_.mailbox->close(); }
@@ -65,7 +46,6 @@ class QemuDriver final : public hypervisor::Hypervisor {
   Task<Result<wire::InspectDomainResponse>> inspect_domain(wire::InspectDomainRequest request) override {
     return qemu::inspect_domain(context_, std::move(request));
   }
->>>>>>> f59c5a9
 
   Task<Result<std::unique_ptr<VirtualMachine>>> boot_vm(VmConfig config) override {
     if (config.spec.qemu().has_domain()) {
@@ -74,25 +54,16 @@ class QemuDriver final : public hypervisor::Hypervisor {
     wire::QemuSpec& spec = *config.spec.mutable_qemu();
     const wire::QemuSupport support = co_await probe_.wait_for_support();
     const wire::QemuBoot previous_boot = spec.machine().boot();
-    CO_ASSIGN_OR_RETURN(*spec.mutable_machine(),
-                        select_boot_machine(support, spec, config.spec.vcpu_count()));
+    CO_ASSIGN_OR_RETURN(*spec.mutable_machine(), select_boot_machine(support, spec));
     CO_ASSIGN_OR_RETURN(auto vm, co_await start_vm(std::move(config), /*is_incoming=*/false, previous_boot));
     CO_RETURN_IF_ERROR(co_await vm->initialize_new());
     co_return std::move(vm);
   }
 
   Task<Result<std::unique_ptr<VirtualMachine>>> create_incoming_vm(VmConfig config) override {
-<<<<<<< released
-||||||| 3101ec1
-    wire::QemuSpec& spec = *config.spec.mutable_qemu();
-    const bool is_unrecorded = !spec.machine().has_boot();
-=======
     if (config.spec.qemu().has_domain()) {
       co_return co_await start_domain(create_incoming_domain, std::move(config));
     }
-    wire::QemuSpec& spec = *config.spec.mutable_qemu();
-    const bool is_unrecorded = !spec.machine().has_boot();
->>>>>>> f59c5a9
     const wire::QemuSupport support = co_await probe_.wait_for_support();
     CO_RETURN_IF_ERROR(check_incoming_machine(support, config.spec.qemu()));
     CO_ASSIGN_OR_RETURN(auto vm, co_await start_vm(std::move(config), /*is_incoming=*/true));
@@ -116,13 +87,20 @@ class QemuDriver final : public hypervisor::Hypervisor {
                            config.spec.name(), directory_);
     }
     if (config.spec.qemu().has_domain()) {
-      co_return co_await reattach_domain(context_, std::move(config), state);
+      const bool has_disks = !config.disks.empty();
+      auto vm = co_await reattach_domain(context_, std::move(config), state);
+      if (!vm && has_disks) {
+        kill_process();
+      }
+      co_return vm;
     }
-    CO_RETURN_IF_ERROR(share_disks(context_.user, config.disks));
     auto process = std::make_unique<Process>(InstanceDirectory{state.instance_directory()});
-    Result<> adopted = process->adopt();
+    Result<> adopted = share_disks(context_.user, config.disks);
     if (adopted) {
-      adopted = process->supervise_now(options_.supervisor_socket_path, config.run_deadline);
+      adopted = process->adopt();
+    }
+    if (adopted) {
+      adopted = process->supervise_now(context_.options.supervisor_socket_path, config.run_deadline);
     }
     if (!adopted) {
       kill_process();
@@ -145,14 +123,13 @@ class QemuDriver final : public hypervisor::Hypervisor {
     if (!socket) {
       co_return adopt_if_powered_off(std::move(config), std::move(process), state, socket.error());
     }
-    auto vm = std::make_unique<QemuVm>(runtime_.get_network(), std::move(config), std::move(process),
+    auto vm = std::make_unique<QemuVm>(context_.runtime, std::move(config), std::move(process),
                                        std::move(*socket), network.value_or(GuestNetwork()));
     vm->initialize_adopted(state);
     co_return std::move(vm);
   }
 
  private:
-<<<<<<< released
   // Returns a VM that has exited, or else adoption_error.
   Result<std::unique_ptr<VirtualMachine>> adopt_if_powered_off(VmConfig config,
                                                                std::unique_ptr<Process> process,
@@ -163,27 +140,23 @@ class QemuDriver final : public hypervisor::Hypervisor {
     }
     // Every command fails on a socket without a descriptor.
     auto vm =
-        std::make_unique<QemuVm>(runtime_.get_network(), std::move(config), std::move(process),
+        std::make_unique<QemuVm>(context_.runtime, std::move(config), std::move(process),
                                  uring::ConnectedSocket{std::make_shared<uring::Descriptor>(-1), "QEMU"});
     vm->initialize_powered_off(state);
     return vm;
   }
 
-  // A guest keeps the bridges of previous_boot, which only an automatic restart has. It boots on a bridge
-  // with a smaller MTU or without an uplink, and is then reported as disconnected.
-  Task<Result<std::unique_ptr<QemuVm>>> start_vm(VmConfig config, bool is_incoming,
-                                                 wire::QemuBoot previous_boot = {}) {
-    const InstanceDirectory directory{fmt::format("{}/{:016x}", directory_, runtime_.generate_random())};
-||||||| 3101ec1
-  Task<Result<std::unique_ptr<QemuVm>>> start_vm(VmConfig config, bool is_incoming) {
-    const InstanceDirectory directory{fmt::format("{}/{:016x}", directory_, runtime_.generate_random())};
-=======
   Task<Result<InstanceDirectory>> create_directory(const VmConfig& config) {
     const InstanceDirectory directory{
         fmt::format("{}/{:016x}", directory_, context_.runtime.generate_random())};
     CO_RETURN_IF_ERROR(co_await context_.runtime.get_file_system().create_directories(directory.path));
-    CO_RETURN_IF_ERROR(share_directory(context_.user, directory));
-    CO_RETURN_IF_ERROR(share_disks(context_.user, config.disks));
+    if (context_.user) {
+      const auto share_files = [directory, user = context_.user, disks = config.disks]() -> Result<> {
+        RETURN_IF_ERROR(share_directory(user, directory));
+        return share_disks(user, disks);
+      };
+      CO_RETURN_IF_ERROR(co_await uring::call_on_worker(share_files));
+    }
     co_return directory;
   }
 
@@ -200,41 +173,25 @@ class QemuDriver final : public hypervisor::Hypervisor {
     co_return vm;
   }
 
-  Task<Result<std::unique_ptr<QemuVm>>> start_vm(VmConfig config, bool is_incoming) {
+  // A guest keeps the bridges of previous_boot, which only an automatic restart has. It boots on a bridge
+  // with a smaller MTU or without an uplink, and is then reported as disconnected.
+  Task<Result<std::unique_ptr<QemuVm>>> start_vm(VmConfig config, bool is_incoming,
+                                                 wire::QemuBoot previous_boot = {}) {
     CO_ASSIGN_OR_RETURN(const InstanceDirectory directory, co_await create_directory(config));
->>>>>>> f59c5a9
     auto process = std::make_unique<Process>(directory);
-<<<<<<< released
-    CO_RETURN_IF_ERROR(co_await runtime_.get_file_system().create_directories(directory.path));
     if (config.spec.qemu().uses_libvirt()) {
-      // Like make_command_line, this reads the boot files.
-      const auto make_xml = [=] { return make_domain_xml(config, directory, is_incoming); };
+      // Like make_command_line, this reads the boot files. In an external migration, libvirt adds -incoming.
+      const auto make_xml = [=] {
+        return make_domain_xml(config, directory, is_incoming && !config.external_start);
+      };
       CO_ASSIGN_OR_RETURN(std::string xml, co_await uring::call_on_worker(make_xml));
-      CO_RETURN_IF_ERROR(co_await create_domain(runtime_.get_file_system(), options_.libvirt_uri,
-                                                std::move(xml), directory));
-||||||| 3101ec1
-    CO_RETURN_IF_ERROR(co_await runtime_.get_file_system().create_directories(directory.path));
-    if (config.spec.qemu().uses_libvirt()) {
-      CO_ASSIGN_OR_RETURN(std::string xml, make_domain_xml(config, directory, is_incoming));
-      CO_RETURN_IF_ERROR(co_await create_domain(runtime_.get_file_system(), options_.libvirt_uri,
-                                                std::move(xml), directory));
-=======
-    if (const auto& start = config.external_start) {
-      CO_ASSIGN_OR_RETURN(std::string xml, make_domain_xml(config, directory, /*is_incoming=*/false));
-      CO_ASSIGN_OR_RETURN(xml,
-                          copy_element("qemu:commandline", xml, co_await start->offered_definition.wait()));
-      co_await start->start_process(std::move(xml));
-      CO_RETURN_IF_ERROR(process->adopt());
-    } else if (config.spec.qemu().uses_libvirt()) {
-      CO_ASSIGN_OR_RETURN(const std::string xml, make_domain_xml(config, directory, is_incoming));
-      const auto client = context_.create_client();
-      CO_RETURN_IF_ERROR(co_await call_libvirt(*client, create_domain, xml));
->>>>>>> f59c5a9
+      CO_RETURN_IF_ERROR(co_await start_generated_domain(config, std::move(xml)));
       CO_RETURN_IF_ERROR(process->adopt());
     } else {
       CO_RETURN_IF_ERROR(co_await start_process(*process, config, is_incoming));
     }
-    CO_RETURN_IF_ERROR(co_await process->supervise(options_.supervisor_socket_path, config.run_deadline));
+    CO_RETURN_IF_ERROR(
+        co_await process->supervise(context_.options.supervisor_socket_path, config.run_deadline));
     CO_ASSIGN_OR_RETURN(uring::ConnectedSocket socket, co_await connect_to_process(*process));
     std::ignore = co_await stop_initial_recording(directory, process->wait_for_exit());
     CO_ASSIGN_OR_RETURN(GuestNetwork network, co_await find_guest_network(*process, config));
@@ -248,8 +205,20 @@ class QemuDriver final : public hypervisor::Hypervisor {
           previous_boot.bridges();
       CO_ASSIGN_OR_RETURN(network, co_await find_guest_network(*process, config));
     }
-    co_return std::make_unique<QemuVm>(runtime_.get_network(), std::move(config), std::move(process),
+    co_return std::make_unique<QemuVm>(context_.runtime, std::move(config), std::move(process),
                                        std::move(socket), std::move(network));
+  }
+
+  Task<Result<>> start_generated_domain(const VmConfig& config, std::string xml) const {
+    if (const auto& start = config.external_start) {
+      CO_ASSIGN_OR_RETURN(xml,
+                          copy_element("qemu:commandline", xml, co_await start->offered_definition.wait()));
+      co_await start->start_process(std::move(xml));
+      co_return {};
+    }
+    const auto client = context_.create_client();
+    CO_RETURN_IF_ERROR(co_await call_libvirt(*client, create_domain, xml));
+    co_return {};
   }
 
   Task<Result<GuestNetwork>> find_guest_network(const Process& process, VmConfig& config,
@@ -263,60 +232,22 @@ class QemuDriver final : public hypervisor::Hypervisor {
     std::vector<uring::SharedDescriptor> taps;
     std::vector<int> tap_descriptors;
     for (const wire::NetworkDevice& device : config.spec.qemu().network_devices()) {
-<<<<<<< released
-      auto tap = co_await open_tap_device(options_.bridge_helper, device.bridge(), process.get_directory());
+      auto tap =
+          co_await open_tap_device(context_.options.bridge_helper, device.bridge(), process.get_directory());
       bridge_probe_.record_join(device.bridge(), tap.has_value());
       CO_RETURN_IF_ERROR(tap);
       tap_descriptors.push_back(taps.emplace_back(std::move(*tap))->get());
-||||||| 3101ec1
-      CO_ASSIGN_OR_RETURN(auto tap, co_await open_tap_device(options_.bridge_helper, device.bridge(),
-                                                             process.get_directory()));
-      tap_descriptors.push_back(taps.emplace_back(std::move(tap))->get());
-=======
-      CO_ASSIGN_OR_RETURN(auto tap, co_await open_tap_device(context_.options.bridge_helper, device.bridge(),
-                                                             process.get_directory()));
-      tap_descriptors.push_back(taps.emplace_back(std::move(tap))->get());
->>>>>>> f59c5a9
     }
-<<<<<<< released
-    const auto make_arguments = [=, options = options_, directory = process.get_directory()] {
+    const auto make_arguments = [=, options = context_.options, directory = process.get_directory()] {
       return make_command_line(options, config, directory, is_incoming, tap_descriptors);
     };
     CO_ASSIGN_OR_RETURN(auto arguments, co_await uring::call_on_worker(make_arguments));
-    co_return co_await process.start(std::move(arguments), std::move(taps));
-||||||| 3101ec1
-    CO_ASSIGN_OR_RETURN(auto arguments, make_command_line(options_, config, process.get_directory(),
-                                                          is_incoming, tap_descriptors));
-    co_return process.start(std::move(arguments), tap_descriptors);
-=======
-    CO_ASSIGN_OR_RETURN(auto arguments, make_command_line(context_.options, config, process.get_directory(),
-                                                          is_incoming, tap_descriptors));
     add_user_switch(context_.user, arguments);
-    co_return process.start(std::move(arguments), tap_descriptors);
->>>>>>> f59c5a9
+    co_return co_await process.start(std::move(arguments), std::move(taps));
   }
 
-<<<<<<< released
   static Task<Result<uring::ConnectedSocket>> connect_to_process(Process& process) {
     return connect_to_monitor(process.get_directory().get_monitor_path(), process.wait_for_exit());
-||||||| 3101ec1
-  Task<Result<std::unique_ptr<QemuVm>>> connect_to_vm(VmConfig config, std::unique_ptr<Process> process) {
-    CO_RETURN_IF_ERROR(process->supervise(options_.supervisor_socket_path, config.run_deadline));
-    Network& network = runtime_.get_network();
-    CO_ASSIGN_OR_RETURN(auto stream,
-                        co_await connect_to_monitor(network, process->get_directory().get_monitor_path(),
-                                                    process->wait_for_exit()));
-    co_return std::make_unique<QemuVm>(network, std::move(config), std::move(process), std::move(stream));
-=======
-  Task<Result<std::unique_ptr<QemuVm>>> connect_to_vm(VmConfig config, std::unique_ptr<Process> process) {
-    CO_RETURN_IF_ERROR(process->supervise(context_.options.supervisor_socket_path, config.run_deadline));
-    Network& network = context_.runtime.get_network();
-    CO_ASSIGN_OR_RETURN(auto stream,
-                        co_await connect_to_monitor(network, process->get_directory().get_monitor_path(),
-                                                    process->wait_for_exit()));
-    co_return std::make_unique<QemuVm>(context_.runtime, std::move(config), std::move(process),
-                                       std::move(stream));
->>>>>>> f59c5a9
   }
 
   DriverContext context_;
@@ -349,7 +280,7 @@ bool is_detached_vm_reachable(const std::string& directory, const std::string& d
 
 Result<> check_detached_vm_version(const wire::VmSpec& spec, const std::string& detached_state) {
   DetachedState state;
-  if (spec.qemu().machine().boot().device_set_version() >= kMinDeviceSetVersion ||
+  if (spec.qemu().has_domain() || spec.qemu().machine().boot().device_set_version() >= kMinDeviceSetVersion ||
       !state.ParseFromString(detached_state) ||
       !InstanceDirectory{state.instance_directory()}.find_process()) {
     return {};
@@ -364,7 +295,8 @@ Result<> check_detached_vm_version(const wire::VmSpec& spec, const std::string& 
 bool has_running_instance(const std::string& directory) {
   std::error_code ignored;
   return std::ranges::any_of(std::filesystem::directory_iterator(directory, ignored), [](const auto& entry) {
-    return InstanceDirectory{entry.path()}.find_process().has_value();
+    const InstanceDirectory instance{entry.path()};
+    return !instance.is_unsupervised() && instance.find_process().has_value();
   });
 }
 
@@ -384,7 +316,7 @@ Result<> remove_orphaned_instances(const std::string& directory,
     if (!detached_paths.contains(instance.path)) {
       log_info("removing an orphaned QEMU instance: path={}", instance.path);
       if (instance.is_unsupervised()) {
-        instance.remove_files();
+        instance.remove_unneeded_files();
       } else {
         instance.kill_process_and_remove_files();
       }

@@ -21,10 +21,12 @@ bool is_detached_vm_reachable(const std::string& directory, const std::string& d
 // Fails if the process of a detached VM runs, and this release cannot adopt it.
 Result<> check_detached_vm_version(const wire::VmSpec& spec, const std::string& detached_state);
 
+// Unsupervised domains do not count.
 bool has_running_instance(const std::string& directory);
 
 // Kills the processes that an earlier handoff-host left in `directory`, except those of detached_states
-// that can be adopted, which it adds to detached_processes. Call it before any VM is created.
+// that can be adopted, which it adds to detached_processes, and unsupervised domains. Call it before any VM
+// is created.
 Result<> remove_orphaned_instances(const std::string& directory,
                                    const std::vector<std::string>& detached_states,
                                    DetachedProcesses& detached_processes);

@@ -15,20 +15,21 @@ constexpr Duration kUnblockPause = 50ms;
 
 }  // namespace
 
-Result<> QemuVm::listen_on_gate() {
+Task<Result<>> QemuVm::listen_on_gate() {
   if (!config_.spec.qemu().uses_libvirt()) {
-    return make_error(ErrorCode::kFailedPrecondition, "vm {} is not a libvirt domain", config_.spec.name());
+    co_return make_error(ErrorCode::kFailedPrecondition, "vm {} is not a libvirt domain",
+                         config_.spec.name());
   }
   if (!gate_) {
-    ASSIGN_OR_RETURN(gate_,
-                     ResumeGate::listen(runtime_.get_network(), process_->get_directory().get_gate_path()));
-    RETURN_IF_ERROR(share_socket("unix:" + process_->get_directory().get_gate_path()));
+    CO_ASSIGN_OR_RETURN(
+        gate_, co_await run_with_timeout(ResumeGate::listen(process_->get_directory().get_gate_path()),
+                                         kGateTimeout, "creating the socket of the resume gate"));
   }
-  return {};
+  co_return {};
 }
 
 Task<Result<>> QemuVm::close_gate() {
-  CO_RETURN_IF_ERROR(listen_on_gate());
+  CO_RETURN_IF_ERROR(co_await listen_on_gate());
   co_return co_await run_with_timeout(gate_->close(monitor_), kGateTimeout, "a command to QEMU");
 }
 

@@ -9,6 +9,7 @@
 #include "base/memory/checksum.h"
 #include "base/process/blocking_call.h"
 #include "host/hypervisor/qemu/instance_directory.h"
+#include "host/hypervisor/qemu/machine_selection.h"
 #include "host/hypervisor/qemu/monitor/monitor_connection.h"
 #include "host/hypervisor/qemu/vm_spec.h"
 #include "protocol/qemu_machine.h"
@@ -36,15 +37,11 @@ Task<Result<>> query_support(QmpClient& monitor, wire::QemuSupport& support,
   CO_ASSIGN_OR_RETURN(const Json version, co_await monitor.execute_command("query-version"));
   support.set_version(fmt::format("{}.{}.{}", get_integer(version, "/qemu/major"),
                                   get_integer(version, "/qemu/minor"), get_integer(version, "/qemu/micro")));
-<<<<<<< released
-  support.set_needs_memory_padding(needs_memory_padding(version));
+  support.set_needs_memory_padding(needs_memory_padding(get_integer(version, "/qemu/major")));
+  // A controller of version 0.2.0 requires it.
   support.set_can_copy_in_single_pass(true);
   support.set_max_device_set_version(kDeviceSetVersion);
   support.set_min_device_set_version(kMinDeviceSetVersion);
-||||||| 3101ec1
-  support.set_needs_memory_padding(needs_memory_padding(version));
-=======
->>>>>>> f59c5a9
 
   CO_ASSIGN_OR_RETURN(const Json machines, co_await monitor.execute_command("query-machines"));
   support.clear_machine_types();

@@ -85,8 +85,14 @@ Result<> validate_spec(const wire::VmSpec& spec) {
   return {};
 }
 
+// With one possible vCPU, tcg omits the memory barrier of a locked instruction, and a guest can then miss a
+// virtio interrupt. Only such guests were booted with device set 2.
 uint32_t get_max_vcpu_count(const wire::VmSpec& spec) {
-  return spec.vcpu_count() + (spec.qemu().machine().boot().device_set_version() >= 2 ? 1 : 0);
+  const wire::QemuMachine& machine = spec.qemu().machine();
+  const uint32_t version = machine.boot().device_set_version();
+  const bool has_empty_socket =
+      version == 2 || (version > 2 && machine.accelerator() == "tcg" && spec.vcpu_count() == 1);
+  return spec.vcpu_count() + (has_empty_socket ? 1 : 0);
 }
 
 uint64_t get_memory_kibibytes(const wire::VmSpec& spec) {

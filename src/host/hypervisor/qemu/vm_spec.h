@@ -6,17 +6,9 @@
 
 namespace handoff::qemu {
 
-<<<<<<< released
 // The lowest and the highest QemuBoot.device_set_version of a running guest.
 inline constexpr uint32_t kMinDeviceSetVersion = 1;
-inline constexpr uint32_t kDeviceSetVersion = 2;
-||||||| 3101ec1
-// The QemuBoot.device_set_version of a new boot.
-inline constexpr uint32_t kDeviceSetVersion = 1;
-=======
-// The QemuBoot.device_set_version of a new boot.
 inline constexpr uint32_t kDeviceSetVersion = 3;
->>>>>>> f59c5a9
 // More need an IOMMU in the guest.
 inline constexpr uint32_t kMaxVcpuCount = 255;
 

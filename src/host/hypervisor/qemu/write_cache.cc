@@ -56,19 +56,14 @@ Task<Result<>> write_io_regions(QmpClient& monitor, std::vector<std::string> nod
   CO_ASSIGN_OR_RETURN(const std::vector<Disk> disks, co_await list_disks(monitor));
   CO_ASSIGN_OR_RETURN(const Json buses, co_await monitor.execute_command("query-pci"));
   for (const Disk& disk : disks) {
-<<<<<<< released
-    if (disk.is_write_through || std::ranges::count(node_names, disk.node_name) == 0) {
-||||||| 3101ec1
-    if (disk.is_write_through || !is_selected(disk)) {
-=======
-    if (disk.is_write_through || disk.device_path.empty() || !is_selected(disk)) {
+    if (disk.is_write_through || disk.device_path.empty() ||
+        std::ranges::count(node_names, disk.node_name) == 0) {
       continue;
     }
     // find_io_region searches only the root bus.
     const Json bus_property{{"path", disk.device_path}, {"property", "parent_bus"}};
     CO_ASSIGN_OR_RETURN(const Json bus, co_await monitor.execute_command("qom-get", bus_property));
     if (get_string(bus, "").starts_with("/machine/peripheral")) {
->>>>>>> f59c5a9
       continue;
     }
     const Json property{{"path", disk.device_path}, {"property", "addr"}};

@@ -115,18 +115,17 @@ Task<Result<std::unique_ptr<DomainVm>>> connect_to_domain(const DriverContext& c
   auto process = std::make_unique<Process>(directory);
   CO_RETURN_IF_ERROR(process->adopt(/*is_owned=*/!disks.empty()));
   CO_RETURN_IF_ERROR(directory.set_unsupervised(disks.empty()));
-  std::unique_ptr<Stream> stream;
+  MonitorConnection connection;
   if (directory.has_recorded_process()) {
-    stream =
+    connection =
         open_monitor_tunnel(context.mailbox, context.options.libvirt_uri, config.spec.qemu().domain().uuid());
   } else {
-    CO_ASSIGN_OR_RETURN(
-        stream, co_await connect_to_monitor(context.runtime.get_network(), directory.get_monitor_path(),
-                                            process->wait_for_exit()));
+    CO_ASSIGN_OR_RETURN(connection,
+                        co_await connect_to_monitor(directory.get_monitor_path(), process->wait_for_exit()));
   }
   config.spec.mutable_qemu()->mutable_machine()->mutable_boot();
   config.spec.mutable_qemu()->mutable_domain()->clear_live_xml();
-  auto vm = std::make_unique<DomainVm>(context, std::move(config), std::move(process), std::move(stream),
+  auto vm = std::make_unique<DomainVm>(context, std::move(config), std::move(process), std::move(connection),
                                        std::move(client));
   CO_RETURN_IF_ERROR(vm->set_disks(disks));
   co_return vm;
@@ -148,7 +147,7 @@ Task<Result<std::unique_ptr<DomainVm>>> boot_domain(const DriverContext& context
     CO_RETURN_IF_ERROR(co_await call_libvirt(*client, set_marker, domain.uuid(), config.spec.name()));
     CO_ASSIGN_OR_RETURN(
         vm, co_await connect_to_domain(context, std::move(config), directory, context.create_client()));
-    vm->initialize_adopted({}, /*is_unrecorded=*/false);
+    vm->initialize_adopted({});
   } else {
     CO_ASSIGN_OR_RETURN(std::string xml, co_await call_libvirt(*client, restore_definition, domain,
                                                                is_last_host, !config.disks.empty()));
@@ -174,7 +173,7 @@ Task<Result<std::unique_ptr<DomainVm>>> create_incoming_domain(const DriverConte
     CO_RETURN_IF_ERROR(co_await call_libvirt(*client, replace_stale_definition, domain));
     CO_ASSIGN_OR_RETURN(auto vm, co_await start_process(context, std::move(config), directory,
                                                         std::move(client), std::move(xml), {}));
-    CO_RETURN_IF_ERROR(co_await vm->initialize_incoming(/*is_unrecorded=*/false));
+    CO_RETURN_IF_ERROR(co_await vm->initialize_incoming());
     co_return vm;
   }
   const auto prepare_host = [](Session& session, const wire::LibvirtDomain& incoming) -> Result<> {
@@ -187,7 +186,7 @@ Task<Result<std::unique_ptr<DomainVm>>> create_incoming_domain(const DriverConte
   CO_ASSIGN_OR_RETURN(auto vm,
                       co_await start_process(context, std::move(config), directory, std::move(client),
                                              domain.live_xml(), std::move(arguments)));
-  CO_RETURN_IF_ERROR(co_await vm->initialize_incoming(/*is_unrecorded=*/false));
+  CO_RETURN_IF_ERROR(co_await vm->initialize_incoming());
   vm->request_definition();
   co_return vm;
 }
@@ -197,7 +196,7 @@ Task<Result<std::unique_ptr<DomainVm>>> reattach_domain(const DriverContext& con
   const InstanceDirectory directory{state.instance_directory()};
   CO_ASSIGN_OR_RETURN(
       auto vm, co_await connect_to_domain(context, std::move(config), directory, context.create_client()));
-  vm->initialize_adopted(state, /*is_unrecorded=*/false);
+  vm->initialize_adopted(state);
   vm->start_tracking(state.is_paused_for_restart());
   co_return vm;
 }

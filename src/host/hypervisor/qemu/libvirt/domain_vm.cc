@@ -22,9 +22,9 @@ constexpr Duration kExitReasonTimeout = 5s;
 }  // namespace
 
 DomainVm::DomainVm(const DriverContext& context, hypervisor::VmConfig config,
-                   std::unique_ptr<Process> process, std::unique_ptr<Stream> monitor_stream,
+                   std::unique_ptr<Process> process, MonitorConnection monitor_connection,
                    std::unique_ptr<Client> client)
-    : QemuVm(context.runtime, std::move(config), std::move(process), std::move(monitor_stream)),
+    : QemuVm(context.runtime, std::move(config), std::move(process), std::move(monitor_connection)),
       context_(context),
       uuid_(get_config().spec.qemu().domain().uuid()),
       client_(std::move(client)) {
@@ -39,7 +39,7 @@ DomainVm::~DomainVm() {
   if (is_supervised_ || (end_cause_ && !is_released_)) {
     directory.kill_process_and_remove_files();
   } else {
-    directory.remove_files();
+    directory.remove_unneeded_files();
   }
   // In an external migration, libvirt's client decides about the definition.
   if (end_cause_ == hypervisor::EndCause::kHandedOff && !is_migrating_externally()) {
@@ -90,7 +90,6 @@ Task<Result<>> DomainVm::refresh_state() {
   get_config().publish_spec(spec);
   get_config().set_pinned(!spec.qemu().domain().blockers().empty() || get_time() < pin_end_time_);
   handoff_disks_ = std::move(state.handoff_disks);
-  set_can_retry_reads(can_retry_requests());
   if (const auto sent = sent_definition_) {
     CO_ASSIGN_OR_RETURN(const std::string live_xml,
                         co_await call_libvirt(*client_, read_migratable_xml, uuid_));
@@ -113,6 +112,7 @@ Task<Result<>> DomainVm::prepare_handoff(wire::VmSpec& spec) {
                          fmt::to_string(fmt::join(domain.blockers(), "; ")));
   }
   CO_RETURN_IF_ERROR(co_await check_no_block_job());
+  CO_RETURN_IF_ERROR(co_await QemuVm::prepare_handoff(spec));
   CO_ASSIGN_OR_RETURN(*domain.mutable_live_xml(),
                       co_await call_libvirt(*client_, read_migratable_xml, uuid_));
   CO_ASSIGN_OR_RETURN(const std::string hardware_xml, omit_guest_state(domain.live_xml()));
@@ -201,8 +201,8 @@ Result<> DomainVm::set_disks(const std::vector<DiskAttachment>& disks) {
   if (!exit_.is_ready() && is_supervised_ == disks.empty()) {
     RETURN_IF_ERROR(get_process().get_directory().set_unsupervised(disks.empty()));
     RETURN_IF_ERROR(disks.empty() ? get_process().release()
-                                  : get_process().supervise(context_.options.supervisor_socket_path,
-                                                            get_config().run_deadline));
+                                  : get_process().supervise_now(context_.options.supervisor_socket_path,
+                                                                get_config().run_deadline));
     is_supervised_ = !disks.empty();
   }
   get_config().disks = disks;
@@ -249,6 +249,11 @@ Task<Result<>> DomainVm::release_domain() {
 
 bool DomainVm::can_retry_requests() const {
   return std::ranges::all_of(handoff_disks_, &DomainDisk::stops_on_error);
+}
+
+// The error policies are unknown before the first refresh.
+bool DomainVm::can_repeat_requests() const {
+  return !handoff_disks_.empty() && can_retry_requests() && can_interrupt_requests();
 }
 
 // A disk that arrived by block copy has kept the error policy of its device.

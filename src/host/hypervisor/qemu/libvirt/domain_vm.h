@@ -36,7 +36,7 @@ class DomainVm final : public QemuVm {
  public:
   // `process` is detached. `client` has run the earlier calls about the domain.
   DomainVm(const DriverContext& context, hypervisor::VmConfig config, std::unique_ptr<Process> process,
-           std::unique_ptr<Stream> monitor_stream, std::unique_ptr<Client> client);
+           MonitorConnection monitor_connection, std::unique_ptr<Client> client);
   ~DomainVm() override;
 
   // Follows initialize_new or initialize_adopted.
@@ -45,6 +45,7 @@ class DomainVm final : public QemuVm {
   void request_definition() { needs_definition_ = get_config().spec.qemu().domain().is_persistent(); }
 
   Task<Result<>> prepare_handoff(wire::VmSpec& spec) override;
+  bool can_repeat_requests() const override;
   Task<Result<>> send_final_memory() override;
   Task<Result<>> resume() override;
   Task<hypervisor::VmExit> wait_for_exit() override { return exit_.wait(); }

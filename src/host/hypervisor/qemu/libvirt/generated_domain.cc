@@ -4,7 +4,6 @@
 
 #include <filesystem>
 
-#include "base/process/blocking_call.h"
 #include "host/hypervisor/qemu/command_line.h"
 #include "host/hypervisor/qemu/vm_spec.h"
 
@@ -61,19 +60,11 @@ Result<std::string> make_domain_xml(const hypervisor::VmConfig& config, const In
   const wire::VmSpec& spec = config.spec;
   ASSIGN_OR_RETURN(auto arguments, make_common_arguments(config, directory, is_incoming));
   std::ranges::move(make_memory_override(spec), std::back_inserter(arguments));
-<<<<<<< released
-  // Hides the domain's UUID, which differs on each host, from the guest.
-  arguments.insert(arguments.end(), {"-uuid", "00000000-0000-0000-0000-000000000000"});
   // Preserves a power-off that happens while handoff-host restarts. QEMU rejects a log path with '%'.
   if (directory.path.find('%') == std::string::npos) {
     arguments.insert(arguments.end(),
                      {"-trace", "qemu_system_shutdown_request", "-D", directory.get_shutdown_trace_path()});
   }
-||||||| 3101ec1
-  // Hides the domain's UUID, which differs on each host, from the guest.
-  arguments.insert(arguments.end(), {"-uuid", "00000000-0000-0000-0000-000000000000"});
-=======
->>>>>>> f59c5a9
   std::string argument_elements;
   for (const std::string& argument : arguments) {
     argument_elements += fmt::format("\n<qemu:arg value=\"{}\"/>", escape_xml(argument));
@@ -99,52 +90,4 @@ Result<std::string> make_domain_xml(const hypervisor::VmConfig& config, const In
                      fmt::arg("arguments", argument_elements));
 }
 
-<<<<<<< released
-Task<Result<>> create_domain(FileSystem& file_system, std::string libvirt_uri, std::string xml,
-                             InstanceDirectory directory) {
-  if (libvirt_uri.empty()) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "the libvirt driver needs the host option libvirt-uri");
-  }
-  const std::string xml_path = directory.path + "/domain.xml";
-  CO_ASSIGN_OR_RETURN(const auto file, co_await file_system.open_file(xml_path, {.create = true}));
-  CO_RETURN_IF_ERROR(co_await file->write_at(0, BufferList(1, Buffer::copy_from(xml))));
-  const SubprocessOptions options{
-      .arguments = {"virsh", "--quiet", "--connect", libvirt_uri, "create", "--paused", xml_path},
-      .output_path = directory.get_log_path()};
-  CO_ASSIGN_OR_RETURN(const auto virsh, co_await uring::start_subprocess(options));
-  CO_ASSIGN_OR_RETURN(const ExitStatus status,
-                      co_await run_with_timeout(virsh->wait_for_exit(), kCreateTimeout, "virsh create"));
-  if (status.exit_code != 0) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "virsh create failed: {}",
-                         directory.read_log_tail());
-  }
-  co_return {};
-}
-
-||||||| 3101ec1
-Task<Result<>> create_domain(FileSystem& file_system, std::string libvirt_uri, std::string xml,
-                             InstanceDirectory directory) {
-  if (libvirt_uri.empty()) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "the libvirt driver needs the host option libvirt-uri");
-  }
-  const std::string xml_path = directory.path + "/domain.xml";
-  CO_ASSIGN_OR_RETURN(const auto file, co_await file_system.open_file(xml_path, {.create = true}));
-  CO_RETURN_IF_ERROR(co_await file->write_at(0, BufferList(1, Buffer::copy_from(xml))));
-  CO_ASSIGN_OR_RETURN(const auto virsh,
-                      Subprocess::start({.arguments = {"virsh", "--quiet", "--connect", libvirt_uri, "create",
-                                                       "--paused", xml_path},
-                                         .output_path = directory.get_log_path()}));
-  CO_ASSIGN_OR_RETURN(const ExitStatus status,
-                      co_await run_with_timeout(virsh->wait_for_exit(), kCreateTimeout, "virsh create"));
-  if (status.exit_code != 0) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "virsh create failed: {}",
-                         directory.read_log_tail());
-  }
-  co_return {};
-}
-
-=======
->>>>>>> f59c5a9
 }  // namespace handoff::qemu

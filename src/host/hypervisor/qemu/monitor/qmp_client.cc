@@ -9,7 +9,6 @@
 #include "base/common/sizes.h"
 #include "base/common/units.h"
 #include "base/uring/descriptor_passing.h"
-#include "base/uring/event_loop.h"
 #include "base/uring/system_call.h"
 
 namespace handoff::qemu {
@@ -22,6 +21,17 @@ constexpr size_t kMaxQueuedBytes = 64 * kKiB;
 const Json* find_value(const Json& message, const std::string& path) {
   const Json::json_pointer pointer(path);
   return message.contains(pointer) ? &message[pointer] : nullptr;
+}
+
+uring::SharedDescriptor get_socket(const MonitorConnection& connection) {
+  const auto* socket = std::get_if<uring::ConnectedSocket>(&connection);
+  return socket != nullptr ? socket->descriptor : nullptr;
+}
+
+std::unique_ptr<Stream> make_stream(MonitorConnection connection) {
+  auto* socket = std::get_if<uring::ConnectedSocket>(&connection);
+  return socket != nullptr ? uring::make_socket_stream(std::move(*socket))
+                           : std::get<std::unique_ptr<Stream>>(std::move(connection));
 }
 
 }  // namespace
@@ -46,8 +56,11 @@ const Json::array_t& get_array(const Json& message, const std::string& path) {
   return value != nullptr && value->is_array() ? value->get_ref<const Json::array_t&>() : kEmptyArray;
 }
 
-QmpClient::QmpClient(std::unique_ptr<Stream> stream, std::function<void(const Json&)> handle_event)
-    : stream_(std::move(stream)), writer_(*stream_), handle_event_(std::move(handle_event)) {
+QmpClient::QmpClient(MonitorConnection connection, std::function<void(const Json&)> handle_event)
+    : socket_(get_socket(connection)),
+      stream_(make_stream(std::move(connection))),
+      writer_(*stream_),
+      handle_event_(std::move(handle_event)) {
   receiver_.spawn([this]() -> Task<> {
     connection_status_ = co_await receive_messages();
     for (const auto& [id, response] : pending_responses_) {
@@ -56,18 +69,14 @@ QmpClient::QmpClient(std::unique_ptr<Stream> stream, std::function<void(const Js
   });
 }
 
-QmpClient::QmpClient(uring::ConnectedSocket socket, std::function<void(const Json&)> handle_event)
-    : QmpClient(uring::make_socket_stream(uring::EventLoop::get_current().get_ring(), socket),
-                std::move(handle_event)) {
-  socket_ = std::move(socket.descriptor);
-}
-
 Task<Result<std::unique_ptr<Stream>>> QmpClient::open_stream(std::string name) {
+  if (!can_pass_descriptors()) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "a relayed monitor cannot pass descriptor {}", name);
+  }
   std::array<int, 2> ends{};
   CO_RETURN_IF_ERROR(uring::check_system_call(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()),
                                               "create a socket pair for", name));
-  auto stream = uring::make_socket_stream(uring::EventLoop::get_current().get_ring(),
-                                          {std::make_shared<uring::Descriptor>(ends[0]), "QEMU"});
+  auto stream = uring::make_socket_stream({std::make_shared<uring::Descriptor>(ends[0]), "QEMU"});
   const uring::Descriptor remote_end(ends[1]);
   // The descriptor accompanies a space, which must not divide a command.
   while (writer_.get_queued_bytes() > 0) {

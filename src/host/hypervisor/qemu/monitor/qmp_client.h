@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <variant>
 
 #include "base/io/stream_writer.h"
 #include "base/uring/socket_stream.h"
@@ -24,26 +25,25 @@ const Json::array_t& get_array(const Json& message, const std::string& path = ""
 // For a caller that has its own deadline, or that reports the wait.
 inline constexpr Duration kNoCommandTimeout = std::chrono::days(3650);
 
+// A socket, or a stream that libvirt relays.
+using MonitorConnection = std::variant<uring::ConnectedSocket, std::unique_ptr<Stream>>;
+
 // A connection to a QEMU monitor.
 class QmpClient {
  public:
   // handle_event is called for each event, before any command that was answered later returns.
-  QmpClient(std::unique_ptr<Stream> stream, std::function<void(const Json&)> handle_event);
-  QmpClient(uring::ConnectedSocket socket, std::function<void(const Json&)> handle_event);
+  QmpClient(MonitorConnection connection, std::function<void(const Json&)> handle_event);
 
   // Returns the command's return value. QEMU executes commands in order, even after a timeout or a
   // cancellation. An error response is kFailedPrecondition.
   Task<Result<Json>> execute_command(std::string command, Json arguments = Json::object(),
                                      Duration timeout = 30s);
-<<<<<<< released
   // Gives QEMU one end of a new socket pair as the descriptor `name`, and returns the other. Unlike a socket
-  // with a path, that needs nothing of the file system. Precondition: this client was created from a socket.
+  // with a path, that needs nothing of the file system. It fails unless can_pass_descriptors().
   Task<Result<std::unique_ptr<Stream>>> open_stream(std::string name);
-||||||| 3101ec1
-=======
+  bool can_pass_descriptors() const { return socket_ != nullptr; }
   // Sends a command that QEMU executes even while its main thread is blocked, and ignores the response.
   void send_out_of_band(const std::string& command, Json arguments);
->>>>>>> f59c5a9
   // Returns for how long QEMU has answered no command although one is awaited.
   Duration get_response_delay() const;
 
@@ -51,8 +51,8 @@ class QmpClient {
   Task<Result<>> receive_messages();
   Result<> dispatch_message(std::string_view line);
 
-  std::unique_ptr<Stream> stream_;
   uring::SharedDescriptor socket_;
+  std::unique_ptr<Stream> stream_;
   StreamWriter writer_;
   std::function<void(const Json&)> handle_event_;
   uint64_t last_command_id_ = 0;

@@ -33,9 +33,8 @@ Result<uint64_t> read_resident_bytes(pid_t pid) {
 
 }  // namespace
 
-MemoryMeter::MemoryMeter(Runtime& runtime, QmpClient& monitor, const InstanceDirectory& directory,
-                         uint64_t total_bytes)
-    : runtime_(runtime), monitor_(monitor), directory_(directory), total_bytes_(total_bytes) {
+MemoryMeter::MemoryMeter(Runtime& runtime, QmpClient& monitor, pid_t pid, uint64_t total_bytes)
+    : runtime_(runtime), monitor_(monitor), pid_(pid), total_bytes_(total_bytes) {
   usage_.set_populated_bytes(total_bytes);
 }
 
@@ -51,16 +50,15 @@ Task<> MemoryMeter::measure_periodically(Duration interval) {
 }
 
 Task<Result<uint64_t>> MemoryMeter::measure_populated_bytes() {
-  CO_ASSIGN_OR_RETURN(const uring::ProcessHandle process, directory_.find_process());
   const auto result = std::make_shared<Result<uint64_t>>();
-  co_await runtime_.run_blocking([result, pid = process.get_identity().pid, total_bytes = total_bytes_,
-                                  seed = runtime_.generate_random()] {
-    // The sample fails if QEMU runs as another user, as under libvirt.
-    *result = sample_populated_bytes(pid, total_bytes, seed);
-    if (!*result) {
-      *result = read_resident_bytes(pid);
-    }
-  });
+  co_await runtime_.run_blocking(
+      [result, pid = pid_, total_bytes = total_bytes_, seed = runtime_.generate_random()] {
+        // The sample fails if QEMU runs as another user, as under libvirt.
+        *result = sample_populated_bytes(pid, total_bytes, seed);
+        if (!*result) {
+          *result = read_resident_bytes(pid);
+        }
+      });
   CO_RETURN_IF_ERROR(*result);
   co_return std::min(**result, total_bytes_);
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "base/io/runtime.h"
-#include "host/hypervisor/qemu/instance_directory.h"
 #include "host/hypervisor/qemu/monitor/qmp_client.h"
 #include "protocol/memory.pb.h"
 
@@ -10,7 +9,7 @@ namespace handoff::qemu {
 // Estimates a guest's memory usage without slowing the guest: QEMU hashes a sample of the pages twice.
 class MemoryMeter {
  public:
-  MemoryMeter(Runtime& runtime, QmpClient& monitor, const InstanceDirectory& directory, uint64_t total_bytes);
+  MemoryMeter(Runtime& runtime, QmpClient& monitor, pid_t pid, uint64_t total_bytes);
 
   // Starts with a measurement, and never returns. A failed one leaves the previous metrics.
   Task<> measure_periodically(Duration interval);
@@ -23,7 +22,7 @@ class MemoryMeter {
 
   Runtime& runtime_;
   QmpClient& monitor_;
-  const InstanceDirectory& directory_;
+  pid_t pid_;
   uint64_t total_bytes_;
   wire::MemoryUsage usage_;
   Semaphore measurement_lock_{1};

@@ -12,23 +12,12 @@ constexpr uint64_t kIdleThrottlePercentage = 1;
 constexpr Duration kMaxEventAge = 1min;
 // A freeze is reported at most this much too short.
 constexpr Duration kFreezeProbeInterval = 10ms;
-<<<<<<< released
-// If QEMU sends nothing for longer, it is synchronizing its dirty bitmap or waiting for its bandwidth limit.
-constexpr Duration kMaxSendGap = 1ms;
-constexpr size_t kRelayBufferSize = 256 * kKiB;
-constexpr Duration kReadAheadInterval = 5ms;
-constexpr size_t kMaxReadAheadSize = 16 * kMiB;
+constexpr Duration kReadAheadPollInterval = 5ms;
 // QEMU's timer needs 5 s without a synchronization.
 constexpr Duration kMinTimerSynchronizationAge = 4s;
 constexpr Duration kMinBlockedFreezeDuration = 30ms;
-||||||| 3101ec1
-// If QEMU sends nothing for longer, it is synchronizing its dirty bitmap or waiting for its bandwidth limit.
-constexpr Duration kMaxSendGap = 1ms;
-constexpr size_t kRelayBufferSize = 256 * kKiB;
-=======
 // QEMU cannot pause a copy, and 0 is unlimited.
 constexpr uint64_t kHeldBytesPerSecond = 64 * kKiB;
->>>>>>> f59c5a9
 
 hypervisor::MemorySample parse_sample(const Json& status, const wire::MemoryUsage& usage) {
   const uint64_t page_size = get_integer(status, "/ram/page-size");
@@ -64,87 +53,18 @@ TimePoint get_event_time(const Json& event) {
   return get_time() - std::clamp<Duration>(age, 0s, kMaxEventAge);
 }
 
-<<<<<<< released
-}  // namespace
-
-Task<Result<>> copy_stream(Stream& input, Stream& output, Duration& busy_duration,
-                           std::function<bool()> should_read_ahead) {
-  Buffer buffer;
-  BufferList unwritten;
-  const auto read_chunk = [&]() -> Task<Result<>> {
-    if (buffer.size() < kRelayBufferSize / 2) {
-      buffer = Buffer::allocate(kRelayBufferSize);
-    }
-    CO_ASSIGN_OR_RETURN(const size_t size, co_await input.read_some(buffer));
-    unwritten.push_back(buffer.slice(0, size));
-    buffer = buffer.slice(size, buffer.size() - size);
-    co_return {};
-  };
-  while (true) {
-    const TimePoint read_time = get_time();
-    if (unwritten.empty()) {
-      CO_RETURN_IF_ERROR(co_await read_chunk());
-    }
-    const TimePoint start_time = std::max(read_time, get_time() - kMaxSendGap);
-    const Future<Result<>> written;
-    TaskScope scope;
-    scope.spawn([&output, written, chunks = std::exchange(unwritten, {})]() mutable -> Task<> {
-      written.set_value(co_await output.write_all(std::move(chunks)));
-    });
-    while (!co_await written.wait_until(get_time() + kReadAheadInterval)) {
-      if (!should_read_ahead()) {
-        continue;
-      }
-      if (get_total_size(unwritten) >= kMaxReadAheadSize) {
-        co_return make_error(ErrorCode::kTimeout, "QEMU does not answer while its memory stream is blocked");
-      }
-      CO_RETURN_IF_ERROR(co_await read_chunk());
-    }
-    CO_RETURN_IF_ERROR(co_await written.wait());
-    busy_duration += get_time() - start_time;
-  }
-}
-
-Task<Result<>> enable_capabilities(QmpClient& monitor, std::vector<std::string> names) {
-  // Without return-path, the source reports success even if the destination rejects the device state.
-  names.insert(names.end(), {"events", "return-path"});
-||||||| 3101ec1
-// Returns only with an error, which may be the end of `input`. Adds the time in which bytes flowed to
-// busy_duration.
-Task<Result<>> copy_stream(Stream& input, Stream& output, Duration& busy_duration) {
-  Buffer buffer;
-  while (true) {
-    if (buffer.size() < kRelayBufferSize / 2) {
-      buffer = Buffer::allocate(kRelayBufferSize);
-    }
-    const TimePoint read_time = get_time();
-    CO_ASSIGN_OR_RETURN(const size_t size, co_await input.read_some(buffer));
-    const TimePoint start_time = std::max(read_time, get_time() - kMaxSendGap);
-    CO_RETURN_IF_ERROR(co_await output.write_all(BufferList(1, buffer.slice(0, size))));
-    busy_duration += get_time() - start_time;
-    buffer = buffer.slice(size, buffer.size() - size);
-  }
-}
-
-}  // namespace
-
-Task<Result<>> enable_capabilities(QmpClient& monitor, std::vector<std::string> names) {
-  // Without return-path, the source reports success even if the destination rejects the device state.
-  names.insert(names.end(), {"events", "return-path"});
-=======
 }  // namespace
 
 Task<Result<>> configure_channels(QmpClient& monitor, uint32_t channel_count) {
   // A destination must read a qcow2 image's metadata only after the commit, when its cache is current.
-  // Version 0.1 of handoff-host enabled the last two. The commit confirms the load instead of the return
-  // path.
+  // The commit confirms the load instead of the return path, which version 0.2.0 of handoff-host enabled.
+  // See start_final_pass for the pause.
   const std::map<std::string, bool> capabilities{{"events", true},
                                                  {"auto-converge", true},
                                                  {"late-block-activate", true},
                                                  {"multifd", channel_count > 1},
-                                                 {"pause-before-switchover", false},
+                                                 {"pause-before-switchover", true},
                                                  {"return-path", false}};
->>>>>>> f59c5a9
   Json arguments;
   for (const auto& [name, is_enabled] : capabilities) {
     arguments["capabilities"].push_back({{"capability", name}, {"state", is_enabled}});
@@ -187,6 +107,7 @@ Task<Result<>> MemoryTransfer::copy_memory(Future<TimePoint> stop_time, Duration
     CO_RETURN_IF_ERROR(co_await start_migration(limits));
   }
   freeze_probe_.spawn(measure_freezes());
+  freeze_probe_.spawn(control_read_ahead());
   while (!co_await completed_.wait_until(get_time() + kProgressInterval) && !stop_time_.is_ready()) {
     CO_ASSIGN_OR_RETURN(const Json status,
                         co_await monitor_.execute_command("query-migrate", Json::object(), freeze_timeout));
@@ -244,42 +165,35 @@ void MemoryTransfer::handle_event(const Json& event) {
   const std::string name = get_string(event, "/event");
   const std::string status = name == "MIGRATION" ? get_string(event, "/data/status") : "";
   // A guest that a disk error had already stopped gets no STOP event.
-  if ((name == "STOP" || status == "device" || status == "completed") && !stop_time_.is_ready()) {
+  if ((name == "STOP" || status == "pre-switchover") && !stop_time_.is_ready()) {
     record_stop(get_event_time(event));
   }
-<<<<<<< released
   const bool is_later_pass = name == "MIGRATION_PASS" && get_integer(event, "/data/pass") > 1;
   if (is_later_pass) {
     synchronization_time_ = get_event_time(event);
-  }
-  if (is_single_pass_ && is_later_pass && !has_started_final_pass_) {
-    report_failure(
-        {ErrorCode::kFailedPrecondition,
-         "QEMU did not stop the guest after one pass, so its copy of the RAM may lack writes; boot "
-         "the guest under QEMU 9.0 or later, or with accelerator kvm"});
-  } else if (name == "SUSPEND") {
-    // After a final pass, QEMU 10 crashes if it resumes such a guest, and QEMU 7.2 never starts it.
-    report_failure({ErrorCode::kFailedPrecondition, "the guest suspended itself during the memory copy"});
-  } else if (status == "active") {
-||||||| 3101ec1
-  if (status == "active") {
-=======
-  // Unless the guest is busy, the remaining passes take milliseconds.
-  if (name == "MIGRATION_PASS" && get_integer(event, "/data/pass") > 1) {
+    // Unless the guest is busy, the remaining passes take milliseconds.
     options_.memory_link->request_switchover();
   }
-  has_final_pass_started_ |= status == "device";
+  if (status == "device" || status == "completed") {
+    final_pass_started_.set_value(true);
+  }
   has_guest_resumed_ |= name == "RESUME" && stop_time_.is_ready();
-  // A single pass synchronizes at its start and after the stop. QEMU 8 and 11.1 start another pass instead.
-  if (is_single_pass_ && name == "MIGRATION_PASS" && get_integer(event, "/data/pass") > 2) {
+  // A single pass synchronizes at its start and in the final pass. QEMU 8 and 11.1 start another pass
+  // instead.
+  if (is_single_pass_ && is_later_pass && !has_started_final_pass()) {
     completed_.set_value(
         make_error(ErrorCode::kFailedPrecondition,
-                   "QEMU did not stop the guest after one pass, and may have lost writes to its "
-                   "RAM; boot the guest under QEMU 9.0 or later, or with accelerator kvm"));
+                   "QEMU did not stop the guest after one pass, so its copy of the RAM may lack writes; boot "
+                   "the guest under QEMU 9.0 or later, or with accelerator kvm"));
+  } else if (name == "SUSPEND") {
+    // After a final pass, QEMU 10 crashes if it resumes such a guest, and QEMU 7.2 never starts it.
+    completed_.set_value(
+        make_error(ErrorCode::kFailedPrecondition, "the guest suspended itself during the memory copy"));
+  } else if (status == "pre-switchover") {
+    switchover_reached_.set_value(true);
   } else if (status == "setup") {
     set_up_.set_value(true);
   } else if (status == "active") {
->>>>>>> f59c5a9
     activated_.set_value(true);
   } else if (status == "completed") {
     completed_.set_value({});
@@ -306,8 +220,15 @@ Task<> MemoryTransfer::measure_freezes() {
 // After the first pass, a timer of QEMU 10 synchronizes the dirty bitmap with the global lock held. It waits
 // for the migration thread, which may be blocked in a write to the stream.
 bool MemoryTransfer::may_stream_freeze_guest() const {
-  return !stop_time_.is_ready() && synchronization_time_ <= get_time() - kMinTimerSynchronizationAge &&
+  return synchronization_time_ <= get_time() - kMinTimerSynchronizationAge &&
          monitor_.get_response_delay() >= kMinBlockedFreezeDuration;
+}
+
+Task<> MemoryTransfer::control_read_ahead() {
+  while (!stop_time_.is_ready()) {
+    options_.memory_link->set_read_ahead(may_stream_freeze_guest());
+    co_await sleep_for(kReadAheadPollInterval);
+  }
 }
 
 void MemoryTransfer::record_interruption(Duration duration) const {
@@ -318,6 +239,7 @@ void MemoryTransfer::record_interruption(Duration duration) const {
 // its devices, and its last synchronization also waits for a throttled vCPU.
 void MemoryTransfer::record_stop(TimePoint event_time) {
   options_.memory_link->set_priority(hypervisor::MemoryPriority::kFinalPass);
+  options_.memory_link->set_read_ahead(false);
   freeze_probe_.cancel_all();
   measurements_.cancel_all();
   std::optional<TimePoint>& start_time = options_.interruptions->start_time;
@@ -326,86 +248,6 @@ void MemoryTransfer::record_stop(TimePoint event_time) {
   stop_time_.set_value(freeze_time);
 }
 
-<<<<<<< released
-Task<Result<>> MemoryTransfer::start_migration(const MemoryConvergence& convergence) {
-  CO_RETURN_IF_ERROR(co_await enable_capabilities(
-      monitor_, std::vector<std::string>{"pause-before-switchover", "auto-converge"}));
-  const uint64_t limit = options_.max_bytes_per_second;
-  const Json parameters{
-      {"max-bandwidth", limit == 0 ? kUnlimitedBytesPerSecond : std::min(limit, kUnlimitedBytesPerSecond)},
-      {"cpu-throttle-increment", 20},
-      {"max-cpu-throttle", convergence.get_max_throttle_percentage()}};
-  CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate-set-parameters", parameters));
-  CO_RETURN_IF_ERROR(co_await set_downtime_limit(convergence.get_downtime_limit()));
-  CO_ASSIGN_OR_RETURN(local_stream_, co_await monitor_.open_stream("memory"));
-  relays_.spawn(relay_bytes(*local_stream_, *options_.memory_stream, send_duration_));
-  relays_.spawn(relay_bytes(*options_.memory_stream, *local_stream_, receive_duration_));
-  CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate", {{"uri", "fd:memory"}}));
-  co_return {};
-}
-
-// With a limit of 0, QEMU stops the guest when the first pass ends.
-Task<Result<>> MemoryTransfer::set_downtime_limit(Duration downtime_limit) {
-  const Json parameters{{"downtime-limit", is_single_pass_ ? 0 : downtime_limit / 1ms}};
-  CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate-set-parameters", parameters));
-  co_return {};
-}
-
-// QEMU decides whether the end of the stream is a failure.
-Task<> MemoryTransfer::relay_bytes(Stream& input, Stream& output, Duration& busy_duration) {
-  const Result<> result = co_await copy_stream(input, output, busy_duration, [&] {
-    return &input == local_stream_.get() && may_stream_freeze_guest();
-  });
-  relay_error_ = relay_error_.value_or(result.error());
-  local_stream_->close();
-}
-
-void MemoryTransfer::report_failure(const Error& error) {
-  switchover_reached_.set_value(Failure(error));
-  completed_.set_value(Failure(error));
-||||||| 3101ec1
-Task<Result<>> MemoryTransfer::start_migration(const MemoryConvergence& convergence) {
-  CO_RETURN_IF_ERROR(co_await enable_capabilities(
-      monitor_, std::vector<std::string>{"pause-before-switchover", "auto-converge"}));
-  const uint64_t limit = options_.max_bytes_per_second;
-  const Json parameters{
-      {"max-bandwidth", limit == 0 ? kUnlimitedBytesPerSecond : std::min(limit, kUnlimitedBytesPerSecond)},
-      {"cpu-throttle-increment", 20},
-      {"max-cpu-throttle", convergence.get_max_throttle_percentage()}};
-  CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate-set-parameters", parameters));
-  CO_RETURN_IF_ERROR(co_await set_downtime_limit(convergence.get_downtime_limit()));
-  relays_.spawn(relay_connection());
-  CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate", {{"uri", listener_->get_address()}}));
-  co_return {};
-}
-
-Task<Result<>> MemoryTransfer::set_downtime_limit(Duration downtime_limit) {
-  CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate-set-parameters",
-                                                       {{"downtime-limit", downtime_limit / 1ms}}));
-  co_return {};
-}
-
-Task<> MemoryTransfer::relay_connection() {
-  Result<std::unique_ptr<Stream>> stream = co_await listener_->accept();
-  if (!stream) {
-    co_return report_failure(stream.error());
-  }
-  local_stream_ = std::move(*stream);
-  relays_.spawn(relay_bytes(*local_stream_, *options_.memory_stream, send_duration_));
-  relays_.spawn(relay_bytes(*options_.memory_stream, *local_stream_, receive_duration_));
-}
-
-// QEMU decides whether the end of the stream is a failure.
-Task<> MemoryTransfer::relay_bytes(Stream& input, Stream& output, Duration& busy_duration) {
-  const Result<> result = co_await copy_stream(input, output, busy_duration);
-  relay_error_ = relay_error_.value_or(result.error());
-  local_stream_->close();
-}
-
-void MemoryTransfer::report_failure(const Error& error) {
-  switchover_reached_.set_value(Failure(error));
-  completed_.set_value(Failure(error));
-=======
 Task<Result<>> MemoryTransfer::start_migration(Json parameters) {
   if (options_.memory_link->get_channel_count() == 0) {
     co_return make_error(ErrorCode::kFailedPrecondition,
@@ -413,9 +255,26 @@ Task<Result<>> MemoryTransfer::start_migration(Json parameters) {
   }
   CO_RETURN_IF_ERROR(co_await configure_channels(monitor_, options_.memory_link->get_channel_count()));
   CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate-set-parameters", std::move(parameters)));
-  connections_.spawn(accept_channels());
-  CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate", {{"uri", listener_->get_address()}}));
+  if (listener_) {
+    tasks_.spawn(accept_channels());
+  } else {
+    CO_ASSIGN_OR_RETURN(auto stream, co_await monitor_.open_stream("memory"));
+    options_.memory_link->add_channel(std::move(stream));
+  }
+  tasks_.spawn(start_final_pass());
+  const Json arguments{{"uri", listener_ ? listener_->get_address() : "fd:memory"}};
+  CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate", arguments));
   co_return {};
+}
+
+// QEMU waits after the stop, so every event that must prevent the final pass has arrived by then.
+Task<> MemoryTransfer::start_final_pass() {
+  co_await switchover_reached_.wait();
+  if (!completed_.is_ready()) {
+    final_pass_started_.set_value(true);
+    // It fails only if the migration has ended, which an event reports.
+    std::ignore = co_await monitor_.execute_command("migrate-continue", {{"state", "pre-switchover"}});
+  }
 }
 
 Task<Result<>> MemoryTransfer::wait_for_external_start(Json parameters) {
@@ -451,7 +310,6 @@ Task<> MemoryTransfer::accept_channels() {
     }
     options_.memory_link->add_channel(std::move(*stream));
   }
->>>>>>> f59c5a9
 }
 
 }  // namespace handoff::qemu

@@ -26,42 +26,29 @@ Task<> ResponseProbe::find_network_devices() {
   }
 }
 
-<<<<<<< released
-Task<> ResponseProbe::read_initial_counts() {
-  for (auto& [path, count] : initial_counts_) {
-    count = (co_await count_requests(path)).value_or(0);
-||||||| 3101ec1
-Task<> ResponseProbe::read_initial_count() {
-  if (!device_path_.empty()) {
-    initial_count_ = (co_await count_requests()).value_or(0);
-=======
-void ResponseProbe::read_initial_count() {
-  if (!device_path_.empty()) {
-    tasks_.spawn([this]() -> Task<> { initial_count_.set_value((co_await count_requests()).value_or(0)); });
->>>>>>> f59c5a9
+// Sends all commands at once, so that QEMU executes them before a later cont.
+void ResponseProbe::read_initial_counts() {
+  std::vector<Task<Result<uint64_t>>> reads;
+  for (const auto& [path, count] : initial_counts_) {
+    reads.push_back(count_requests(path));
   }
-  // A driver sends control requests when it starts the device.
-  std::erase_if(initial_counts_, [](const auto& entry) { return entry.second == 0; });
+  tasks_.spawn([this, pending_reads = std::move(reads)]() mutable -> Task<> {
+    const std::vector<Result<uint64_t>> counts = co_await collect_results(std::move(pending_reads));
+    for (size_t index = 0; auto& [path, count] : initial_counts_) {
+      count = counts[index++].value_or(0);
+    }
+    // A driver sends control requests when it starts the device.
+    std::erase_if(initial_counts_, [](const auto& entry) { return entry.second == 0; });
+    initial_counts_read_.set_value(true);
+  });
 }
 
 void ResponseProbe::start() {
-<<<<<<< released
   if (!initial_counts_.empty()) {
     tasks_.spawn([this, result = delay_.emplace()]() -> Task<> {
       Duration delay{};
       std::ignore = co_await run_with_timeout(measure_delay(delay), kResponseTimeout, "the response");
       result.set_value(delay);
-||||||| 3101ec1
-  if (initial_count_ != 0) {
-    tasks_.spawn([this, delay = delay_.emplace()]() -> Task<> {
-      delay.set_value((co_await run_with_timeout(measure_delay(), kResponseTimeout, "the response"))
-                          .value_or(Duration()));
-=======
-  if (!device_path_.empty()) {
-    tasks_.spawn([this, delay = delay_.emplace()]() -> Task<> {
-      delay.set_value((co_await run_with_timeout(measure_delay(), kResponseTimeout, "the response"))
-                          .value_or(Duration()));
->>>>>>> f59c5a9
     });
   }
 }
@@ -73,9 +60,13 @@ Task<Duration> ResponseProbe::wait_for_delay() const {
 // Raises `delay` until it is cancelled or all devices serve their networks.
 Task<Result<>> ResponseProbe::measure_delay(Duration& delay) {
   const TimePoint start_time = get_time();
-<<<<<<< released
+  co_await initial_counts_read_.wait();
+  if (initial_counts_.empty()) {
+    co_return {};
+  }
   for (bool is_connected = true; !initial_counts_.empty() || !is_connected;) {
-    co_await sleep_for(kPollInterval);
+    co_await sleep_for(
+        std::clamp((get_time() - start_time) / kPollIntervalDivisor, kMinPollInterval, kMaxPollInterval));
     for (const auto& [path, initial_count] : std::map(initial_counts_)) {
       CO_ASSIGN_OR_RETURN(const uint64_t count, co_await count_requests(path));
       if (count != initial_count) {
@@ -87,58 +78,22 @@ Task<Result<>> ResponseProbe::measure_delay(Duration& delay) {
     if (!is_connected) {
       delay = get_time() - start_time;
     }
-||||||| 3101ec1
-  for (uint64_t count = initial_count_; count == initial_count_;) {
-    co_await sleep_for(kPollInterval);
-    CO_ASSIGN_OR_RETURN(count, co_await count_requests());
-=======
-  const uint64_t initial_count = co_await initial_count_.wait();
-  if (initial_count == 0) {
-    co_return Duration();
-  }
-  for (uint64_t count = initial_count; count == initial_count;) {
-    co_await sleep_for(
-        std::clamp((get_time() - start_time) / kPollIntervalDivisor, kMinPollInterval, kMaxPollInterval));
-    CO_ASSIGN_OR_RETURN(count, co_await count_requests());
->>>>>>> f59c5a9
   }
   co_return {};
 }
 
-<<<<<<< released
 Task<Result<uint64_t>> ResponseProbe::count_requests(std::string device_path) {
-  CO_ASSIGN_OR_RETURN(const uint64_t control_count,
-                      co_await read_available_index(device_path, kControlQueueIndex));
-  if (may_use_vhost_) {
-    co_return control_count;
-||||||| 3101ec1
-Task<Result<uint64_t>> ResponseProbe::count_requests() {
-  CO_ASSIGN_OR_RETURN(const uint64_t control_count, co_await read_available_index(kControlQueueIndex));
-  if (may_use_vhost_) {
-    co_return control_count;
-=======
-Task<Result<uint64_t>> ResponseProbe::count_requests() {
   std::vector<Task<Result<uint64_t>>> reads;
-  reads.push_back(read_available_index(kControlQueueIndex));
+  reads.push_back(read_available_index(device_path, kControlQueueIndex));
   if (!may_use_vhost_) {
-    reads.push_back(read_available_index(kTransmitQueueIndex));
->>>>>>> f59c5a9
+    reads.push_back(read_available_index(device_path, kTransmitQueueIndex));
   }
-<<<<<<< released
-  CO_ASSIGN_OR_RETURN(const uint64_t transmit_count,
-                      co_await read_available_index(device_path, kTransmitQueueIndex));
-  co_return control_count + transmit_count;
-||||||| 3101ec1
-  CO_ASSIGN_OR_RETURN(const uint64_t transmit_count, co_await read_available_index(kTransmitQueueIndex));
-  co_return control_count + transmit_count;
-=======
   uint64_t count = 0;
   for (Result<uint64_t>& result : co_await collect_results(std::move(reads))) {
     CO_ASSIGN_OR_RETURN(const uint64_t index, std::move(result));
     count += index;
   }
   co_return count;
->>>>>>> f59c5a9
 }
 
 // The index includes the requests that were waiting at the stop. QEMU omits it for a device that uses vhost.

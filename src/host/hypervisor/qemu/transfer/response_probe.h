@@ -16,52 +16,25 @@ class ResponseProbe {
 
   // Call these in order: before the pause, once the guest's state is loaded, and after the resume. QEMU marks
   // their commands as unstable, so a failure only disables the measurement.
-<<<<<<< released
   Task<> find_network_devices();
-  Task<> read_initial_counts();
-||||||| 3101ec1
-  Task<> find_network_device();
-  Task<> read_initial_count();
-=======
-  Task<> find_network_device();
-  void read_initial_count();
->>>>>>> f59c5a9
+  void read_initial_counts();
   void start();
   // Returns the time from the resume to the last of those events, at most 2 s. A driver that sends no request
   // in that time does not count.
   Task<Duration> wait_for_delay() const;
 
  private:
-<<<<<<< released
   Task<Result<>> measure_delay(Duration& delay);
+  // Sends all of its commands at once.
   Task<Result<uint64_t>> count_requests(std::string device_path);
   Task<Result<uint64_t>> read_available_index(std::string device_path, int queue_index);
-||||||| 3101ec1
-  Task<Result<Duration>> measure_delay();
-  Task<Result<uint64_t>> count_requests();
-  Task<Result<uint64_t>> read_available_index(int queue_index);
-=======
-  Task<Result<Duration>> measure_delay();
-  // Sends all of its commands at once.
-  Task<Result<uint64_t>> count_requests();
-  Task<Result<uint64_t>> read_available_index(int queue_index);
->>>>>>> f59c5a9
 
   QmpClient& monitor_;
   const GuestNetwork& network_;
   bool may_use_vhost_;
-<<<<<<< released
   // The request counts at the stop of the devices that have not responded yet, by QOM path.
   std::map<std::string, uint64_t> initial_counts_;
-||||||| 3101ec1
-  std::string device_path_;
-  // 0 without a driver, which sends control requests when it starts the device.
-  uint64_t initial_count_ = 0;
-=======
-  std::string device_path_;
-  // 0 without a driver, which sends control requests when it starts the device.
-  Future<uint64_t> initial_count_;
->>>>>>> f59c5a9
+  Future<bool> initial_counts_read_;
   std::optional<Future<Duration>> delay_;
   TaskScope tasks_;
 };

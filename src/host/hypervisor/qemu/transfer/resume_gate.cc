@@ -1,6 +1,7 @@
 #include "host/hypervisor/qemu/transfer/resume_gate.h"
 
 #include "base/common/guards.h"
+#include "host/hypervisor/qemu/transfer/directory_listener.h"
 
 namespace handoff::qemu {
 namespace {
@@ -66,11 +67,11 @@ class ResumeGate::Image final : public BlockDevice {
   Condition changed_;
 };
 
-Result<std::unique_ptr<ResumeGate>> ResumeGate::listen(Network& network, std::string socket_path) {
-  ASSIGN_OR_RETURN(auto listener, network.listen("unix:" + socket_path));
+Task<Result<std::unique_ptr<ResumeGate>>> ResumeGate::listen(std::string socket_path) {
+  CO_ASSIGN_OR_RETURN(auto listener, co_await listen_in_directory("unix:" + socket_path));
   std::unique_ptr<ResumeGate> gate(new ResumeGate(std::move(listener), std::move(socket_path)));
-  RETURN_IF_ERROR(gate->server_.add_export(kNodeName, gate->image_));
-  return gate;
+  CO_RETURN_IF_ERROR(gate->server_.add_export(kNodeName, gate->image_));
+  co_return gate;
 }
 
 ResumeGate::ResumeGate(std::unique_ptr<Listener> listener, std::string socket_path)

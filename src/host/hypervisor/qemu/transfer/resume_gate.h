@@ -15,7 +15,7 @@ namespace handoff::qemu {
 class ResumeGate {
  public:
   // The gate starts open.
-  static Result<std::unique_ptr<ResumeGate>> listen(Network& network, std::string socket_path);
+  static Task<Result<std::unique_ptr<ResumeGate>>> listen(std::string socket_path);
 
   // The first call gives QEMU its block node.
   Task<Result<>> close(QmpClient& monitor);

@@ -1,0 +1,118 @@
+// The members of QemuVm that keep a guest running although its disk requests fail or wait.
+
+#include "host/hypervisor/qemu/qemu_vm.h"
+
+namespace handoff::qemu {
+namespace {
+
+// QEMU sends the next 16 requests of a disk only after an interruption, so a deep queue needs many.
+constexpr Duration kInterruptInterval = 1ms;
+// Covers the repetition of a deep queue, and the BLOCK_IO_ERROR event that QEMU 10 sends up to 1 s late.
+constexpr Duration kResumeGracePeriod = 1500ms;
+constexpr Duration kRequestRetryInterval = 100ms;
+
+}  // namespace
+
+// A reset changes each of the others into prelaunch.
+bool QemuVm::is_resumable(const std::string& run_state) {
+  return run_state == "paused" || run_state == "io-error" || run_state == "postmigrate" ||
+         run_state == "prelaunch";
+}
+
+void QemuVm::track_run_state(const std::string& event_name) {
+  stop_count_ += event_name == "STOP" || event_name == "SUSPEND" ? 1 : 0;
+  if (event_name == "RESUME") {
+    running_stop_count_ = stop_count_;
+    resume_grace_end_time_ = stop_count_ > 0 ? get_time() + kResumeGracePeriod : TimePoint::min();
+    is_paused_by_client_ &= !transfer_;
+  }
+  if (event_name == "STOP" && !(transfer_ && transfer_->has_started())) {
+    request_failed_.set_value(true);
+  }
+}
+
+// After a failed or cancelled migration QEMU resumes the guest by itself. After a completed one it does not.
+Task<Result<>> QemuVm::ensure_guest_runs() {
+  while (true) {
+    const uint64_t previous_cont_count = cont_count_;
+    CO_ASSIGN_OR_RETURN(const std::string status, co_await query_status("query-status"));
+    if (is_resumable(status) && !(status == "paused" && is_paused_by_client_)) {
+      CO_RETURN_IF_ERROR(co_await send_cont(previous_cont_count, kNoCommandTimeout));
+    } else if (status == "finish-migrate") {
+      co_await sleep_for(kStatusPollInterval);
+    } else {
+      co_return {};
+    }
+  }
+}
+
+// A cont that reaches a running guest discards a pending stop, and QEMU does not repeat the failed requests
+// that caused it. previous_cont_count is cont_count_ from before the query that showed a stopped guest.
+Task<Result<>> QemuVm::send_cont(uint64_t previous_cont_count, Duration timeout) {
+  if (cont_count_ != previous_cont_count) {
+    co_return {};
+  }
+  ++cont_count_;
+  co_return co_await run_command("cont", Json::object(), timeout);
+}
+
+// It follows a resume, without which QEMU neither writes the variable store nor can migrate again.
+Task<Result<>> QemuVm::restore_pause() {
+  if (!std::exchange(is_paused_by_client_, false)) {
+    co_return {};
+  }
+  co_return co_await run_command("stop", Json::object(), kNoCommandTimeout);
+}
+
+// Whenever QEMU stops the guest, it waits for the disks' requests, flushes, and answers no command until
+// then. If storage is stalled, only error replies let the guest continue. An error reply stops a guest that
+// runs, whose QEMU may be slow to answer for other reasons, such as the requests that it repeats.
+Task<> QemuVm::interrupt_blocking_requests(Duration min_delay) {
+  while (true) {
+    const Duration delay = monitor_.get_response_delay();
+    // The freeze probe has ended with the transfer.
+    if (delay >= min_delay && interruptions_ && !abort_.empty() && !interruptions_->start_time) {
+      interruptions_->start_time = get_time() - delay;
+    }
+    // With ioeventfd, a stop shows only as a delay, but one directly after a resume is unlikely.
+    const bool is_guest_running = running_stop_count_ == stop_count_ &&
+                                  (queue_probe_.reports_stop_first() || get_time() < resume_grace_end_time_);
+    if (delay >= min_delay && (!is_guest_running || is_cleanup_pending_) && can_interrupt_requests()) {
+      // The failed requests stop the guest.
+      resume_grace_end_time_ = TimePoint::min();
+      has_interrupted_requests_ = true;
+      ++interrupt_count_;
+      (can_repeat_requests() ? config_.interrupt_requests : config_.interrupt_writes)();
+    }
+    co_await sleep_for(delay < min_delay ? min_delay - delay : kInterruptInterval);
+  }
+}
+
+// Only the run state shows why the guest has stopped: QEMU 10 drops most BLOCK_IO_ERROR events.
+Task<> QemuVm::retry_failed_requests() {
+  // During the memory copy and the pause, only resume may start the guest.
+  const auto may_start_guest = [this] { return !(transfer_ && transfer_->has_started()) && !is_incoming_; };
+  while (true) {
+    co_await request_failed_.wait();
+    if (!std::exchange(has_interrupted_requests_, false)) {
+      co_await sleep_for(kRequestRetryInterval);
+    }
+    if (!may_start_guest()) {
+      continue;
+    }
+    request_failed_ = {};
+    TaskScope interrupter;
+    interrupter.spawn(interrupt_blocking_requests(kInterruptDelay));
+    const uint64_t previous_cont_count = cont_count_;
+    const std::string status = (co_await query_status("query-status")).value_or("");
+    if (status == "io-error") {
+      condition_.record_io_error();
+    }
+    // Another monitor client has paused the guest on purpose.
+    if (is_resumable(status) && status != "paused" && may_start_guest()) {
+      std::ignore = co_await send_cont(previous_cont_count, kNoCommandTimeout);
+    }
+  }
+}
+
+}  // namespace handoff::qemu
