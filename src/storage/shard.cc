@@ -237,7 +237,6 @@ void Shard::register_handlers() {
   add_handler(wire::kEndExport, exports_, &ExportService::handle_end);
   add_handler(wire::kCatchUp, catch_up_, &CatchUpService::handle_catch_up);
   add_handler(wire::kResolvePartialCopy, partial_copies_, &PartialCopyService::handle_resolve);
-  add_handler(wire::kSalvage, salvage_, &SalvageService::handle_salvage);
   add_handler(wire::kSetLabel, membership_, &MembershipService::handle_set_label);
   add_handler(wire::kTestWrite, *this, &Shard::handle_test_write);
 }

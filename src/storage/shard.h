@@ -84,7 +84,6 @@ class Shard {
   ExportService exports_{context_, replicas_, scrubber_};
   CatchUpService catch_up_{context_, replicas_, verifier_};
   PartialCopyService partial_copies_{context_, replicas_};
-  SalvageService salvage_{context_, replicas_, scrubber_};
   rpc::Server server_{context_.runtime};
   TaskScope scope_;
 };

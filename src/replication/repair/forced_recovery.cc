@@ -10,13 +10,7 @@ namespace {
 
 constexpr Duration kPartialCopyTimeout = 60s;
 
-bool is_member_with_records(const ReplicaReply& reply) {
-  return reply.has_replica() && reply.get_last_position().sequence > 0 &&
-         std::ranges::count(wire::list_servers(reply.response->state().membership()),
-                            reply.server.server_id(), &wire::StorageServer::server_id) > 0;
-}
-
-// Returns the last response, which is empty for a release that lacks the request.
+// Returns the last response.
 Task<Result<wire::ResolvePartialCopyResponse>> resolve_partial_copy(
     const ReplicaCaller& caller, wire::StorageServer server, wire::PartialCopyAction action,
     uint64_t after_sequence = 0, std::vector<wire::VersionedRange> lost_ranges = {}) {
@@ -26,9 +20,6 @@ Task<Result<wire::ResolvePartialCopyResponse>> resolve_partial_copy(
   request.mutable_lost_ranges()->Add(lost_ranges.begin(), lost_ranges.end());
   while (true) {
     auto response = co_await caller.call(server, wire::kResolvePartialCopy, request, kPartialCopyTimeout);
-    if (!response && response.error().code == ErrorCode::kProtocolError) {
-      co_return wire::ResolvePartialCopyResponse();
-    }
     if (!response || response->next_offset() >= kMaxDiskSize) {
       co_return response;
     }
@@ -45,14 +36,7 @@ Task<Result<std::vector<wire::VersionedRange>>> salvage_from_replica(const Repli
   if (!inspection.has_newer_version() && replica.get_last_position().sequence == 0) {
     co_return std::vector<wire::VersionedRange>();
   }
-  auto skipped_ranges =
-      co_await caller.salvage_lost_extents(source.server, replica.server, /*should_read_data=*/true);
-  // A learner of an earlier release exports nothing.
-  if (!skipped_ranges && skipped_ranges.error().code == ErrorCode::kNotFound &&
-      !is_member_with_records(replica)) {
-    co_return std::vector<wire::VersionedRange>();
-  }
-  co_return skipped_ranges;
+  co_return co_await caller.salvage_lost_extents(source.server, replica.server, /*should_read_data=*/true);
 }
 
 // Empties and quarantines `replica`, after `source` has copied the sectors that it has lost from it.
@@ -66,7 +50,6 @@ Task<Result<>> discard_replica(const ReplicaCaller& caller, const ReplicaReply& 
 
 using OffsetSet = boost::icl::interval_set<uint64_t>;
 
-// It is empty for a release that lacks the request or its field should_read_data.
 Task<Result<OffsetSet>> fetch_lost_offsets(const ReplicaCaller& caller, wire::StorageServer server) {
   OffsetSet offsets;
   wire::ResolvePartialCopyRequest request;
@@ -74,9 +57,6 @@ Task<Result<OffsetSet>> fetch_lost_offsets(const ReplicaCaller& caller, wire::St
   while (request.offset() < kMaxDiskSize) {
     const auto response =
         co_await caller.call(server, wire::kResolvePartialCopy, request, kPartialCopyTimeout);
-    if (!response && response.error().code == ErrorCode::kProtocolError) {
-      break;
-    }
     CO_RETURN_IF_ERROR(response);
     CO_RETURN_IF_ERROR(advance_offset(request, *response));
     for (const wire::VersionedRange& lost : response->lost_ranges()) {

@@ -125,12 +125,7 @@ Task<Result<>> salvage_from_learner(const ReplicaCaller& caller, const wire::Mem
     if (!reply.is_ok()) {
       continue;
     }
-    const auto result =
-        co_await caller.salvage_lost_extents(reply.server, learner, /*should_read_data=*/false);
-    // A learner of an earlier release exports nothing.
-    if (!result && result.error().code != ErrorCode::kNotFound) {
-      co_return Failure(result.error());
-    }
+    CO_RETURN_IF_ERROR(co_await caller.salvage_lost_extents(reply.server, learner, /*should_read_data=*/false));
   }
   co_return {};
 }

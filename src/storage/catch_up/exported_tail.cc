@@ -4,6 +4,7 @@
 #include "protocol/extents.h"
 #include "storage/catch_up/export_client.h"
 #include "storage/engine/format/record_format.h"
+#include "storage/messages/record_codec.h"
 
 namespace handoff::storage {
 namespace {

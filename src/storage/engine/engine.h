@@ -46,8 +46,8 @@ class Engine {
   // Returns IDs above after_log_id in ascending order.
   virtual std::vector<LogId> list_logs(LogId after_log_id, size_t max_count) const = 0;
 
-  // Whether the recovery dropped a mutation of the log with a last batch whose payload failed its checksum.
-  // That batch was torn, or else durable and then corrupted.
+  // Whether the recovery dropped a mutation of the log, with a batch that failed its checksum or with one of
+  // its successors. That batch was torn, or else durable and then corrupted.
   virtual bool has_dropped_mutation(LogId log_id) const = 0;
 
   // Mutations. set_attributes creates the log; for the others, its existence is a precondition.

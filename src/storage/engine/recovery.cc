@@ -32,7 +32,11 @@ class LogReplay {
       end.advance_past_batch(batch->header, batch->list);
       unproven_batches_.push_back(std::move(*batch));
     }
-    CO_ASSIGN_OR_RETURN(const uint64_t unproven_number, co_await find_first_unproven_number(end.address));
+    CO_ASSIGN_OR_RETURN(const std::vector<BatchHeader> later_headers, co_await find_later_headers(end.address));
+    uint64_t unproven_number = 0;
+    for (const BatchHeader& header : later_headers) {
+      unproven_number = std::max(unproven_number, header.get_first_unproven_number());
+    }
     if (unproven_number > end.batch_count + 1) {
       co_return make_error(
           ErrorCode::kCorruption,
@@ -51,6 +55,7 @@ class LogReplay {
     for (const StoredBatch& batch : unproven_batches_) {
       record_dropped_batch(batch);
     }
+    CO_RETURN_IF_ERROR(co_await record_unreachable_batches(later_headers, end.batch_count));
     co_return head_;
   }
 
@@ -65,20 +70,18 @@ class LogReplay {
     co_return std::nullopt;
   }
 
-  // Searches after end_address and at the start of every later segment. Returns 0 without a header.
-  Task<Result<uint64_t>> find_first_unproven_number(Address end_address) {
-    uint64_t highest_number = 0;
+  // Searches after end_address and at the start of every later segment.
+  Task<Result<std::vector<BatchHeader>>> find_later_headers(Address end_address) {
+    std::vector<BatchHeader> later_headers;
     const auto& segments = engine_.segments.get_segments();
     for (auto entry = segments.lower_bound(get_segment_id(end_address)); entry != segments.end(); ++entry) {
       const Address address = std::max(end_address, make_address(entry->first, 0));
       const uint64_t size = entry->first <= get_segment_id(end_address) + 1 ? kSearchWindowSize : kBlockSize;
       CO_ASSIGN_OR_RETURN(const std::vector<BatchHeader> headers,
                           co_await reader_.find_headers(address, size));
-      for (const BatchHeader& header : headers) {
-        highest_number = std::max(highest_number, header.get_first_unproven_number());
-      }
+      later_headers.insert(later_headers.end(), headers.begin(), headers.end());
     }
-    co_return highest_number;
+    co_return later_headers;
   }
 
   Result<> apply_proven_batches(uint64_t first_unproven_number) {
@@ -114,6 +117,19 @@ class LogReplay {
         engine_.torn_log_ids.emplace(operation.log_id());
       }
     }
+  }
+
+  // Records the successors of an unreadable batch. Those up to last_number are from before an earlier recovery.
+  Task<Result<>> record_unreachable_batches(std::span<const BatchHeader> headers, uint64_t last_number) {
+    for (const BatchHeader& header : headers) {
+      if (header.number > last_number) {
+        CO_ASSIGN_OR_RETURN(const std::optional<StoredBatch> batch, co_await reader_.read_batch(header.address));
+        if (batch) {
+          record_dropped_batch(*batch);
+        }
+      }
+    }
+    co_return {};
   }
 
   Result<> apply_batch(const StoredBatch& batch) {
