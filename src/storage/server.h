@@ -40,7 +40,7 @@ class Server {
   Task<Result<>> repeat_controller_report();
   Task<> repeat_peer_report();
   Task<Result<>> consult_witnesses();
-  // Sets is_admitted_ if the controller accepts the report. Fails if it refuses this process for good.
+  // Sets is_admitted_ if the controller accepts the report. Fails after a permanent rejection.
   Task<Result<>> report_to_controller();
   Task<> apply_response(wire::StorageReportResponse response);
   // Returns whether a peer has answered, or there is none.

@@ -16,14 +16,7 @@ Task<std::optional<wire::Witnesses>> WitnessExchange::report_to_peers(wire::Stor
   wire::RecordCountersRequest request;
   request.set_name(status.server().name());
   request.set_server_id(status.server().server_id());
-  request.set_incarnation(status.incarnation());
-  // A peer attributes counters without witnesses to the start `incarnation`, as version 1 sent them. A
-  // stalled shard has a counter and no witness, and would take that unknown start for the proof of a
-  // rollback.
-  if (!status.witnesses().empty()) {
-    *request.mutable_durable_counters() = status.durable_counters();
-    *request.mutable_witnesses() = status.witnesses();
-  }
+  *request.mutable_witnesses() = status.witnesses();
 
   std::vector<Task<Result<rpc::Reply<wire::RecordCountersResponse>>>> calls;
   while (calls.size() < std::min(peers.size(), max_peer_count)) {
@@ -37,7 +30,6 @@ Task<std::optional<wire::Witnesses>> WitnessExchange::report_to_peers(wire::Stor
     if (reply) {
       has_answer = true;
       witnesses.MergeFrom(reply->message.witnesses());
-      witnesses.MergeFrom(wire::make_witnesses(reply->message.witnessed_counters()));
     }
   }
   co_return has_answer ? std::optional(std::move(witnesses)) : std::nullopt;

@@ -24,7 +24,7 @@ Task<Result<ShardHistory>> ShardHistory::add_start(engine::Engine& engine, BootR
     const uint64_t issued_counter = std::max(*lost_counter, boot_record.durable_counter.load());
     mark.set_generation(std::max(mark.generation(), wire::get_generation(issued_counter)) + 1);
     stored.clear_starts();
-  } else if (!history.is_vouched_for()) {
+  } else if (!history.is_confirmed_by_boot_record()) {
     mark.set_unvouched_start_count(mark.unvouched_start_count() + 1);
   }
   if (mark.generation() > wire::kMaxGeneration) {
@@ -66,7 +66,7 @@ uint64_t ShardHistory::issue_counter() const {
   return counter;
 }
 
-bool ShardHistory::is_vouched_for() const {
+bool ShardHistory::is_confirmed_by_boot_record() const {
   if (stored_.starts().empty()) {
     return engine_->list_logs(LogId(), 1).empty();
   }

@@ -20,7 +20,7 @@ class ShardHistory {
  public:
   // Durably adds a start. With lost_counter, the highest counter of the lost state, it begins a new
   // generation, which quarantines every replica. Otherwise the replicas become unconfirmed, unless the
-  // engine is new or boot_record vouches for it. `engine` and boot_record must outlive the result.
+  // engine is new or boot_record confirms it. `engine` and boot_record must outlive the result.
   static Task<Result<ShardHistory>> add_start(engine::Engine& engine, BootRecord& boot_record,
                                               StartId start_id, std::optional<uint64_t> lost_counter);
 
@@ -34,14 +34,14 @@ class ShardHistory {
 
   // Returns the counter for a response, after copying it to the boot record.
   uint64_t issue_counter() const;
-  // Keeps the boot record from vouching for the next start.
+  // Keeps the boot record from confirming the next start.
   void invalidate_boot_record() const { boot_record_->start_id = StartId(); }
 
  private:
   ShardHistory(engine::Engine& engine, BootRecord& boot_record)
       : engine_(&engine), boot_record_(&boot_record) {}
 
-  bool is_vouched_for() const;
+  bool is_confirmed_by_boot_record() const;
 
   engine::Engine* engine_;
   BootRecord* boot_record_;

@@ -11,26 +11,23 @@ namespace {
 constexpr size_t kMaxEntryCount = 4096;
 constexpr int kMaxShardCount = 1024;
 
-// A peer of version 1 sends only durable_counters, and uses its incarnation as the start of every shard.
-wire::Witnesses get_witnesses(const wire::RecordCountersRequest& request) {
-  return request.witnesses().empty()
-             ? wire::make_witnesses(request.durable_counters(), StartId(request.incarnation()))
-             : request.witnesses();
-}
-
 }  // namespace
 
 Task<> WitnessTable::load_entries() {
   PeerWitnessList list;
   co_await wire::read_witness_file(file_system_, path_, list);
-  for (const wire::RecordCountersRequest& entry : list.entries()) {
+  for (wire::RecordCountersRequest& entry : *list.mutable_entries()) {
+    // Version 0.1 stored only durable_counters, and used its incarnation as the start of every shard.
+    if (entry.witnesses().empty()) {
+      *entry.mutable_witnesses() = wire::make_witnesses(entry.durable_counters(), StartId(entry.incarnation()));
+    }
     update_entry(entry);
   }
 }
 
 Result<wire::RecordCountersResponse> WitnessTable::record_counters(
     const wire::RecordCountersRequest& request) {
-  RETURN_IF_ERROR(wire::validate_witnesses(get_witnesses(request), kMaxShardCount));
+  RETURN_IF_ERROR(wire::validate_witnesses(request.witnesses(), kMaxShardCount));
   has_unsaved_changes_ |= update_entry(request);
   if (has_unsaved_changes_ && save_scope_.empty()) {
     save_scope_.spawn(save_changes());
@@ -38,16 +35,6 @@ Result<wire::RecordCountersResponse> WitnessTable::record_counters(
 
   wire::RecordCountersResponse response;
   *response.mutable_witnesses() = entries_.at({request.name(), request.server_id()}).witnesses;
-  if (request.witnesses().empty()) {
-    auto& counters = *response.mutable_witnessed_counters();
-    for (const wire::ServerWitness& witness : response.witnesses()) {
-      if (const int index = static_cast<int>(witness.shard_index());
-          witness.start_id() != request.incarnation()) {
-        counters.Resize(std::max(counters.size(), index + 1), 0);
-        counters[index] = std::max(counters[index], witness.durable_counter());
-      }
-    }
-  }
   return response;
 }
 
@@ -59,7 +46,7 @@ bool WitnessTable::update_entry(const wire::RecordCountersRequest& request) {
   Entry& entry = entries_[{request.name(), request.server_id()}];
   entry.update_time = get_time();
   bool has_changed = false;
-  for (const wire::ServerWitness& witness : get_witnesses(request)) {
+  for (const wire::ServerWitness& witness : request.witnesses()) {
     has_changed |= wire::merge_witness(entry.witnesses, witness);
   }
   return has_changed;

@@ -171,14 +171,14 @@ std::optional<size_t> select_legacy_version(std::span<const ReplicaPage> pages,
   const auto best = std::ranges::max_element(versions, {}, [&](const Version& version) {
     return std::tuple(version.sequence, version.kind != ExtentKind::kLost, count_votes(version));
   });
-  const auto is_rival = [&](const Version& version) {
+  const auto is_competing_version = [&](const Version& version) {
     return version.sequence > 0 && !supports(version, *best);
   };
   const auto is_tied = [&](const Version& version) {
-    return is_rival(version) && version.sequence == sequence && version.kind != ExtentKind::kLost &&
+    return is_competing_version(version) && version.sequence == sequence && version.kind != ExtentKind::kLost &&
            count_votes(version) == count_votes(*best);
   };
-  if (std::ranges::any_of(versions, is_rival) &&
+  if (std::ranges::any_of(versions, is_competing_version) &&
       (best->kind == ExtentKind::kLost || count_votes(*best) < 2 || std::ranges::any_of(versions, is_tied))) {
     return std::nullopt;
   }
@@ -318,7 +318,7 @@ PageDifferences find_differences(std::span<const ReplicaPage> pages, ByteRange r
     bool is_legacy = legacy.sequence > 0 && sequence <= legacy.sequence;
     for (size_t index = 0; index < pages.size(); ++index) {
       // The catch-up of a replica that has not reached `sequence` overwrites its version, which is thus no
-      // rival.
+      // competing version.
       if (pages[index].is_lagging && pages[index].history.position.sequence < sequence) {
         versions[index] = {};
       }

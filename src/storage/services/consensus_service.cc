@@ -184,7 +184,7 @@ Result<wire::LogStatus> ConsensusService::admit_append(const wire::AppendRequest
   if (!is_merged) {
     return wire::LOG_STATUS_BEHIND;
   }
-  // The owner vouches for the replica: its witness has passed, and the verified log reaches into its epoch.
+  // The owner confirms the replica: its witness has passed, and the verified log reaches into its epoch.
   // The witness does not cover what the controller has given the replica: a membership, or copied records.
   const auto& verified =
       request.records().empty() ? request.previous() : request.records().rbegin()->position();

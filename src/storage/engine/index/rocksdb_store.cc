@@ -59,7 +59,7 @@ rocksdb::Options make_options() {
   options.target_file_size_base = kTableFileSize;
   options.compression = rocksdb::kNoCompression;
   // One flush and one compaction. RocksDB 7.8 can stop scheduling compactions if it picks one while another
-  // is being installed, and writes then stall for good.
+  // is being installed, and writes then stall permanently.
   options.max_background_jobs = 2;
   options.max_open_files = static_cast<int>(kMaxOpenFileCount);
   options.table_cache_numshardbits = 0;
