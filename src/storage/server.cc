@@ -325,7 +325,7 @@ Task<> Server::list_lost_writes() {
   for (size_t index = 0; index < shards_.size(); ++index) {
     // The report has the error of a shard whose directory cannot be read.
     if (auto listed = co_await list_logs_with_lost_writes(
-            runtime_.get_file_system(), directory_.get_shard_path(identity_.server_id(), index))) {
+            runtime_.get_file_system(), directory_.get_shard_path(ServerId(identity_.server_id()), index))) {
       log_ids.merge(*listed);
     }
   }
@@ -348,7 +348,8 @@ Task<Result<>> Server::delete_released_files(wire::StorageReportResponse respons
   }
   for (const std::string& name : response.releasable_directories()) {
     if (std::ranges::count(damaged_directories_, name) > 0) {
-      const std::string path = fmt::format("{}/{}", directory_.get_server_path(identity_.server_id()), name);
+      const std::string path =
+          fmt::format("{}/{}", directory_.get_server_path(ServerId(identity_.server_id())), name);
       if (Result<> deleted = co_await directory_.delete_files(path); !deleted) {
         result = std::move(deleted);
         continue;
@@ -356,7 +357,8 @@ Task<Result<>> Server::delete_released_files(wire::StorageReportResponse respons
       log_info("deleted quarantined data that no log needs: path={}", path);
     }
   }
-  CO_ASSIGN_OR_RETURN(damaged_directories_, co_await directory_.list_damaged_shards(identity_.server_id()));
+  CO_ASSIGN_OR_RETURN(damaged_directories_,
+                      co_await directory_.list_damaged_shards(ServerId(identity_.server_id())));
   co_return result;
 }
 

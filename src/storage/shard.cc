@@ -106,7 +106,7 @@ Shard::Shard(Runtime& runtime, ShardLocation location, std::unique_ptr<FileSyste
       engine_(std::move(engine)),
       history_(std::move(history)),
       platform_(platform),
-      context_{runtime, *engine_, location_.identity.server_id(), history_, location_.directory} {
+      context_{runtime, *engine_, ServerId(location_.identity.server_id()), history_, location_.directory} {
   register_handlers();
   scope_.spawn([this]() -> Task<> { failure_.set_value(co_await engine_->wait_for_fault()); });
 }
@@ -191,7 +191,7 @@ void Shard::add_handler(const rpc::Method<Request, Response>& method, Service& s
         if constexpr (requires { call.message.log_id(); }) {
           pin.emplace(replicas_, LogId(call.message.log_id()));
           if (replicas_.find_entry(LogId(call.message.log_id())) == nullptr) {
-            const Result<> restored = co_await replicas_.restore_tombstone(call.message.log_id());
+            const Result<> restored = co_await replicas_.restore_tombstone(LogId(call.message.log_id()));
             CO_RETURN_IF_ERROR(check_failure());
             CO_RETURN_IF_ERROR(restored);
           }

@@ -10,6 +10,11 @@ namespace {
 
 constexpr Duration kPartialCopyTimeout = 60s;
 
+bool is_member_with_records(const ReplicaReply& reply) {
+  return reply.has_replica() && reply.get_last_position().sequence > 0 &&
+         wire::has_server(reply.response->state().membership(), ServerId(reply.server.server_id()));
+}
+
 // Returns the last response.
 Task<Result<wire::ResolvePartialCopyResponse>> resolve_partial_copy(
     const ReplicaCaller& caller, wire::StorageServer server, wire::PartialCopyAction action,
@@ -71,7 +76,7 @@ Task<Result<OffsetSet>> fetch_lost_offsets(const ReplicaCaller& caller, wire::St
 // replies.
 Task<Result<>> remove_lost_versions(const ReplicaCaller& caller, Survey& survey) {
   const ReplicaReply source = *survey.find_source();
-  const bool is_source_mixed = survey.mixed_server_ids.contains(source.server.server_id());
+  const bool is_source_mixed = survey.mixed_server_ids.contains(ServerId(source.server.server_id()));
   for (const ReplicaReply& reply : survey.replies) {
     if (reply.server.server_id() == source.server.server_id()) {
       continue;
@@ -144,7 +149,7 @@ const ReplicaReply* Survey::find_source() const {
     return std::tuple(reply.has_replica(), reply.has_replica() ? reply.get_last_position() : wire::Position(),
                       is_member_with_records(reply),
                       // An empty replica has less than a mixed one.
-                      mixed_server_ids.contains(reply.server.server_id()) ==
+                      mixed_server_ids.contains(ServerId(reply.server.server_id())) ==
                           (reply.has_replica() && reply.get_last_position().sequence == 0),
                       reply.is_ok());
   });
@@ -176,7 +181,7 @@ Task<Result<>> find_mixed_replicas(rpc::ClientPool& pool, LogId log_id, Survey& 
                         co_await resolve_partial_copy(caller, reply.server, wire::PARTIAL_COPY_ACTION_INSPECT,
                                                       reply.get_last_position().sequence));
     if (inspection.is_partly_copied() || inspection.has_newer_version()) {
-      survey.mixed_server_ids.insert(reply.server.server_id());
+      survey.mixed_server_ids.insert(ServerId(reply.server.server_id()));
     }
   }
   co_return {};
@@ -203,7 +208,7 @@ Task<Result<LostSectors>> find_lost_sectors(rpc::ClientPool& pool, LogId log_id,
       CO_ASSIGN_OR_RETURN(const OffsetSet other_offsets, co_await fetch_lost_offsets(caller, reply.server));
       offsets &= other_offsets;
     } else if (reply.get_last_position().sequence > 0 ||
-               survey.mixed_server_ids.contains(reply.server.server_id())) {
+               survey.mixed_server_ids.contains(ServerId(reply.server.server_id()))) {
       lost.is_certain = false;
     }
   }
@@ -234,14 +239,15 @@ Task<Result<>> force_recovery(rpc::ClientPool& pool, wire::LogLayout log, Forced
   if (2 * survey.replies.size() <= recovery.members.size()) {
     co_return make_quorum_error(membership, replies);
   }
-  CO_RETURN_IF_ERROR(co_await find_mixed_replicas(pool, log.log_id(), survey));
+  CO_RETURN_IF_ERROR(co_await find_mixed_replicas(pool, LogId(log.log_id()), survey));
   const ReplicaReply& source = *survey.find_source();
   if (source.get_last_position() < recovery.minimum) {
     co_return make_error(ErrorCode::kUnavailable,
                          "the most advanced replica no longer answers: log_id={} sequence={}", log.log_id(),
                          recovery.minimum.sequence);
   }
-  if (!recovery.accepts_mixed_source && survey.mixed_server_ids.contains(source.server.server_id())) {
+  if (!recovery.accepts_mixed_source &&
+      survey.mixed_server_ids.contains(ServerId(source.server.server_id()))) {
     co_return make_error(ErrorCode::kUnavailable,
                          "the most advanced replica has become partly copied: log_id={} server={}",
                          log.log_id(), source.server.name());
@@ -249,7 +255,8 @@ Task<Result<>> force_recovery(rpc::ClientPool& pool, wire::LogLayout log, Forced
   CO_RETURN_IF_ERROR(co_await remove_lost_versions(caller, survey));
   std::vector<Task<Result<>>> copies;
   for (const ReplicaReply& reply : survey.replies) {
-    recovery.promised_epoch = std::max(recovery.promised_epoch, reply.response->state().promised_epoch());
+    recovery.promised_epoch =
+        std::max(recovery.promised_epoch, Epoch(reply.response->state().promised_epoch()));
     copies.push_back(copy_from_source(caller, reply, source, recovery.accepts_corrupt_tail));
   }
   CO_RETURN_IF_ERROR(co_await run_all(std::move(copies)));

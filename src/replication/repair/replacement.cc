@@ -125,7 +125,8 @@ Task<Result<>> salvage_from_learner(const ReplicaCaller& caller, const wire::Mem
     if (!reply.is_ok()) {
       continue;
     }
-    CO_RETURN_IF_ERROR(co_await caller.salvage_lost_extents(reply.server, learner, /*should_read_data=*/false));
+    CO_RETURN_IF_ERROR(
+        co_await caller.salvage_lost_extents(reply.server, learner, /*should_read_data=*/false));
   }
   co_return {};
 }

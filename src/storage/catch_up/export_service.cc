@@ -13,7 +13,7 @@ constexpr Duration kIdleTimeout = 30s;
 }  // namespace
 
 Task<Result<wire::BeginExportResponse>> ExportService::handle_begin(const wire::BeginExportRequest& request) {
-  if (const wire::LogStatus status = replicas_.check_replica(request.log_id());
+  if (const wire::LogStatus status = replicas_.check_replica(LogId(request.log_id()));
       status != wire::LOG_STATUS_OK) {
     co_return make_error(ErrorCode::kNotFound, "no replica to export: log_id={} status={}", request.log_id(),
                          wire::LogStatus_Name(status));
@@ -31,7 +31,8 @@ Task<Result<wire::BeginExportResponse>> ExportService::handle_begin(const wire::
   *response.mutable_last() = wire::encode_position(state.get_last_position());
   response.set_metadata(state.metadata);
   *response.mutable_epoch_ends() = wire::encode_positions(state.epoch_ends);
-  response.set_legacy_sequence(replicas_.find_entry(request.log_id())->get_attributes().legacy_sequence());
+  response.set_legacy_sequence(
+      replicas_.find_entry(LogId(request.log_id()))->get_attributes().legacy_sequence());
   exports_.emplace(response.export_id(),
                    OpenExport{LogId(request.log_id()), std::move(snapshot), get_time() + kIdleTimeout,
                               replicas_.pin_log(LogId(request.log_id()))});

@@ -69,7 +69,7 @@ Task<Result<std::string>> save_extents(ShardContext& context, LogId log_id, std:
 
 Task<Result<>> save_lost_writes(ShardContext& context, LogId log_id, const AppliedHistory& history) {
   const engine::LogState& log = *context.engine.find_log(log_id);
-  const uint64_t sequence = history.includes_position(log.applied)
+  const Sequence sequence = history.includes_position(log.applied)
                                 ? log.applied.sequence
                                 : history.find_common_sequence({log.applied, log.epoch_ends});
   for (engine::PageQuery query{.after_sequence = sequence}; query.range.length > 0;) {
@@ -89,7 +89,7 @@ Task<Result<std::set<uint64_t>>> list_logs_with_lost_writes(FileSystem& file_sys
   CO_ASSIGN_OR_RETURN(const auto names, co_await file_system.list_directory(std::move(directory)));
   std::set<uint64_t> log_ids;
   for (const std::string& name : names) {
-    LogId log_id = 0;
+    uint64_t log_id = 0;
     if (name.starts_with(kLostWritesName) && name.ends_with(".data")) {
       std::from_chars(name.data() + kLostWritesName.size() + 1, name.data() + name.size(), log_id);
       log_ids.insert(log_id);

@@ -16,7 +16,7 @@ constexpr Duration kMaxRequestDuration = 1s;
 constexpr int kMaxLostRangeCount = 1024;
 
 // The cursor claims no copied range. It is valid while the replica is at applied_sequence.
-CopyCursor make_initial_cursor(uint64_t applied_sequence) {
+CopyCursor make_initial_cursor(Sequence applied_sequence) {
   CopyCursor cursor;
   cursor.set_applied_sequence(applied_sequence);
   return cursor;
@@ -27,10 +27,10 @@ Task<Result<>> save_lost_ranges(ShardContext& context, const wire::ResolvePartia
   for (const wire::VersionedRange& lost : request.lost_ranges()) {
     const ByteRange range{lost.offset(), lost.length()};
     CO_RETURN_IF_ERROR(wire::validate_range(range));
-    lost_extents.push_back({range, ExtentKind::kLost, lost.sequence()});
+    lost_extents.push_back({range, ExtentKind::kLost, Sequence(lost.sequence())});
   }
   CO_ASSIGN_OR_RETURN(const auto path,
-                      co_await save_intact_copies(context, request.log_id(), std::move(lost_extents)));
+                      co_await save_intact_copies(context, LogId(request.log_id()), std::move(lost_extents)));
   if (path) {
     log_error("saved sectors of which the source has no intact copy: log_id={} path={}", request.log_id(),
               *path);
@@ -43,20 +43,20 @@ Task<Result<>> save_lost_ranges(ShardContext& context, const wire::ResolvePartia
 Task<Result<wire::ResolvePartialCopyResponse>> PartialCopyService::handle_resolve(
     const wire::ResolvePartialCopyRequest& request) {
   CO_RETURN_IF_ERROR(wire::validate_range({request.offset(), kSectorSize}));
-  if (const wire::LogStatus status = replicas_.check_replica(request.log_id());
+  if (const wire::LogStatus status = replicas_.check_replica(LogId(request.log_id()));
       status != wire::LOG_STATUS_OK) {
     co_return make_error(ErrorCode::kNotFound, "no replica to recover: log_id={} status={}", request.log_id(),
                          wire::LogStatus_Name(status));
   }
-  Replica& replica = *replicas_.find_entry(request.log_id());
+  Replica& replica = *replicas_.find_entry(LogId(request.log_id()));
   wire::ResolvePartialCopyResponse response;
   response.set_next_offset(kMaxDiskSize);
   switch (request.action()) {
     case wire::PARTIAL_COPY_ACTION_INSPECT:
       if (request.should_read_data()) {
-        co_return co_await list_lost_ranges(request.log_id(), request.offset());
+        co_return co_await list_lost_ranges(LogId(request.log_id()), request.offset());
       }
-      co_return co_await inspect_versions(replica, request.offset(), request.after_sequence());
+      co_return co_await inspect_versions(replica, request.offset(), Sequence(request.after_sequence()));
     case wire::PARTIAL_COPY_ACTION_LOWER_VERSIONS: {
       CO_ASSIGN_OR_RETURN(const uint64_t next_offset, co_await lower_versions(replica, request.offset()));
       response.set_next_offset(next_offset);
@@ -73,20 +73,20 @@ Task<Result<wire::ResolvePartialCopyResponse>> PartialCopyService::handle_resolv
       replica.discard_data();
       break;
     case wire::PARTIAL_COPY_ACTION_FINISH:
-      replica.set_copy_cursor(make_initial_cursor(UINT64_MAX));
+      replica.set_copy_cursor(make_initial_cursor(Sequence(UINT64_MAX)));
       break;
     default:
       co_return make_error(ErrorCode::kInvalidArgument, "unknown action for a partial copy: action={}",
                            static_cast<int>(request.action()));
   }
   CO_RETURN_IF_ERROR(
-      co_await context_.engine.wait_until_durable(request.log_id(), wire::TRAFFIC_CLASS_GUEST));
+      co_await context_.engine.wait_until_durable(LogId(request.log_id()), wire::TRAFFIC_CLASS_GUEST));
   co_return response;
 }
 
 Task<Result<wire::ResolvePartialCopyResponse>> PartialCopyService::inspect_versions(const Replica& replica,
                                                                                     uint64_t offset,
-                                                                                    uint64_t after_sequence) {
+                                                                                    Sequence after_sequence) {
   wire::ResolvePartialCopyResponse response;
   response.set_is_partly_copied(replica.is_partly_copied());
   const TimePoint deadline = get_time() + kMaxRequestDuration;
@@ -137,11 +137,11 @@ Task<Result<wire::ResolvePartialCopyResponse>> PartialCopyService::list_lost_ran
 // The version 0 means unallocated. The first record of a log starts an epoch, and has no extents.
 Result<> PartialCopyService::apply_first_record(Replica& replica) {
   if (replica.get_log().tail.empty()) {
-    replica.raise_epoch(1);
-    RETURN_IF_ERROR(context_.engine.append_record(replica.get_log_id(), {.header = {.position = {1, 1}}},
-                                                  wire::TRAFFIC_CLASS_GUEST));
+    replica.raise_epoch(Epoch(1));
+    RETURN_IF_ERROR(context_.engine.append_record(
+        replica.get_log_id(), {.header = {.position = {Epoch(1), Sequence(1)}}}, wire::TRAFFIC_CLASS_GUEST));
   }
-  context_.engine.advance_commit(replica.get_log_id(), 1);
+  context_.engine.advance_commit(replica.get_log_id(), Sequence(1));
   return {};
 }
 
@@ -149,7 +149,7 @@ Task<Result<uint64_t>> PartialCopyService::lower_versions(Replica& replica, uint
   if (replica.get_log().applied.sequence == 0) {
     CO_RETURN_IF_ERROR(apply_first_record(replica));
   }
-  const uint64_t sequence = replica.get_log().applied.sequence;
+  const Sequence sequence = replica.get_log().applied.sequence;
   // If a lost member returns before the recovery ends, the catch-up must copy these sectors again.
   replica.set_copy_cursor(make_initial_cursor(sequence));
   CO_RETURN_IF_ERROR(

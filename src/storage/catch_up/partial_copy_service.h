@@ -17,7 +17,7 @@ class PartialCopyService {
 
  private:
   Task<Result<wire::ResolvePartialCopyResponse>> inspect_versions(const Replica& replica, uint64_t offset,
-                                                                  uint64_t after_sequence);
+                                                                  Sequence after_sequence);
   Task<Result<wire::ResolvePartialCopyResponse>> list_lost_ranges(LogId log_id, uint64_t offset);
   Result<> apply_first_record(Replica& replica);
   // Returns the offset from which to continue.

@@ -32,7 +32,8 @@ class LogReplay {
       end.advance_past_batch(batch->header, batch->list);
       unproven_batches_.push_back(std::move(*batch));
     }
-    CO_ASSIGN_OR_RETURN(const std::vector<BatchHeader> later_headers, co_await find_later_headers(end.address));
+    CO_ASSIGN_OR_RETURN(const std::vector<BatchHeader> later_headers,
+                        co_await find_later_headers(end.address));
     uint64_t unproven_number = 0;
     for (const BatchHeader& header : later_headers) {
       unproven_number = std::max(unproven_number, header.get_first_unproven_number());
@@ -119,11 +120,13 @@ class LogReplay {
     }
   }
 
-  // Records the successors of an unreadable batch. Those up to last_number are from before an earlier recovery.
+  // Records the successors of an unreadable batch. Those up to last_number are from before an earlier
+  // recovery.
   Task<Result<>> record_unreachable_batches(std::span<const BatchHeader> headers, uint64_t last_number) {
     for (const BatchHeader& header : headers) {
       if (header.number > last_number) {
-        CO_ASSIGN_OR_RETURN(const std::optional<StoredBatch> batch, co_await reader_.read_batch(header.address));
+        CO_ASSIGN_OR_RETURN(const std::optional<StoredBatch> batch,
+                            co_await reader_.read_batch(header.address));
         if (batch) {
           record_dropped_batch(*batch);
         }

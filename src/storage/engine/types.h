@@ -82,14 +82,14 @@ struct LogState {
 
 struct VersionedExtent {
   // The `epoch` of an extent whose sequence a forced recovery has lowered, so that no record has its data.
-  static constexpr uint64_t kNoRecordEpoch = UINT64_MAX;
+  static constexpr Epoch kNoRecordEpoch{UINT64_MAX};
 
   ByteRange range;
   ExtentKind kind = ExtentKind::kData;
   // The sequence of the record that wrote the extent; 0 if it is unallocated.
   Sequence sequence;
   // That record's epoch, which tells it from another branch's record with the same sequence. 0 if unknown.
-  uint64_t epoch = 0;
+  Epoch epoch{};
 
   // Ignores `epoch`, which an earlier release neither stores nor sends.
   friend bool operator==(const VersionedExtent& left, const VersionedExtent& right) {

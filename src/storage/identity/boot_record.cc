@@ -54,7 +54,7 @@ Result<std::shared_ptr<BootRecord>> open_shared_boot_record(ServerId server_id, 
   // An object of another size is new, or has the layout of version 0.1, without a ctime.
   if (has_changed && std::cmp_equal(status.st_size, sizeof(SharedMemory))) {
     log_warning("ignoring a boot record that was restored or modified: name={}", name);
-    memory->record.start_id = 0;
+    memory->record.start_id = StartId();
     memory->record.durable_counter = 0;
   }
   if (fstat(descriptor, &status) != 0) {

@@ -19,7 +19,8 @@ Task<> WitnessTable::load_entries() {
   for (wire::RecordCountersRequest& entry : *list.mutable_entries()) {
     // Version 0.1 stored only durable_counters, and used its incarnation as the start of every shard.
     if (entry.witnesses().empty()) {
-      *entry.mutable_witnesses() = wire::make_witnesses(entry.durable_counters(), StartId(entry.incarnation()));
+      *entry.mutable_witnesses() =
+          wire::make_witnesses(entry.durable_counters(), StartId(entry.incarnation()));
     }
     update_entry(entry);
   }

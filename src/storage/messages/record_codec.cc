@@ -146,8 +146,8 @@ Result<std::vector<engine::VersionedExtent>> decode_page_extents(const wire::Ext
   std::vector<engine::VersionedExtent> versioned;
   versioned.reserve(extents.size());
   for (int index = 0; index < std::ssize(extents); ++index) {
-    versioned.push_back({extents[index].range, extents[index].kind, page.sequences(index),
-                         has_epochs ? page.epochs(index) : 0});
+    versioned.push_back({extents[index].range, extents[index].kind, Sequence(page.sequences(index)),
+                         Epoch(has_epochs ? page.epochs(index) : 0)});
   }
   return versioned;
 }

@@ -25,7 +25,7 @@ class DamagedRanges {
 
  private:
   // From the log ID and end offset to the offset.
-  std::map<std::pair<uint64_t, uint64_t>, uint64_t> offsets_;
+  std::map<std::pair<LogId, uint64_t>, uint64_t> offsets_;
 };
 
 }  // namespace handoff::storage

@@ -270,7 +270,7 @@ void Replica::set_copy_cursor(const CopyCursor& cursor) {
   store_attributes();
 }
 
-void Replica::record_copy(uint64_t copied_sequence, uint64_t legacy_sequence) {
+void Replica::record_copy(Sequence copied_sequence, Sequence legacy_sequence) {
   if (is_verified()) {
     attributes_.set_verified_sequence(get_log().applied.sequence);
   }
@@ -321,7 +321,7 @@ void Replica::store_damage(bool has_new_conflict) {
   store_attributes();
 }
 
-void Replica::record_conflict(uint64_t sequence) {
+void Replica::record_conflict(Sequence sequence) {
   if (is_tombstone() || sequence <= attributes_.legacy_sequence()) {
     return;
   }
@@ -334,7 +334,7 @@ void Replica::record_conflict(uint64_t sequence) {
 
 void Replica::reset_data_attributes() {
   attributes_.clear_copy_cursor();
-  reset_verification(0);
+  reset_verification(Sequence());
   attributes_.set_legacy_sequence(0);
   attributes_.set_upgrade_sequence(0);
   attributes_.clear_damage();

@@ -34,7 +34,8 @@ class Replica {
   void record_dropped_write();
   // Must precede the loss of acknowledged state. The replica does not vote until it is confirmed.
   void quarantine(std::string_view cause);
-  // The next set_membership stores it. An empty mark is trusted only by a shard whose generation and unvouched_start_count are 0.
+  // The next set_membership stores it. An empty mark is trusted only by a shard whose generation and
+  // unvouched_start_count are 0.
   void set_trust_mark(const TrustMark& mark);
 
   // A change of either value displaces the holder. Precondition: epoch >= get_promised_epoch().
@@ -100,7 +101,7 @@ class Replica {
   void store_damage(bool has_new_conflict = false);
   // Intact replicas differ in the version `sequence`. Until a verification finds no conflict, the versions up
   // to it are legacy: reads compare their checksums, and copies have no vote. It has no effect for 0.
-  void record_conflict(uint64_t sequence);
+  void record_conflict(Sequence sequence);
   bool has_conflict() const { return attributes_.damage().has_conflict(); }
 
   // Renews the holder's lease now and with each of its heartbeats.

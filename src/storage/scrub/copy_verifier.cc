@@ -56,7 +56,7 @@ Task<Result<ByteRange>> CopyVerifier::check_read(Replica& replica, ByteRange ran
   ReplicaComparison comparison(
       context_, replica,
       {.minimum = minimum,
-       .after_sequence = replica.get_attributes().verified_sequence(),
+       .after_sequence = Sequence(replica.get_attributes().verified_sequence()),
        .content = is_allocation_only ? wire::PAGE_CONTENT_VERSIONS : select_content(replica),
        .traffic_class = wire::TRAFFIC_CLASS_GUEST});
   ByteRange remainder = range;

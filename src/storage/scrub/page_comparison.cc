@@ -154,7 +154,7 @@ void identify_lost_versions(std::span<const ReplicaPage> pages, uint64_t offset,
 // another only if two replicas have it independently. A lost version that is not identified may be of another
 // branch than an intact one with its sequence. Precondition: as for compare_versions.
 std::optional<size_t> select_legacy_version(std::span<const ReplicaPage> pages,
-                                            std::span<const Version> versions, uint64_t sequence) {
+                                            std::span<const Version> versions, Sequence sequence) {
   const auto supports = [](const Version& version, const Version& candidate) {
     return version == candidate ||
            (version.is_identified &&
@@ -175,8 +175,8 @@ std::optional<size_t> select_legacy_version(std::span<const ReplicaPage> pages,
     return version.sequence > 0 && !supports(version, *best);
   };
   const auto is_tied = [&](const Version& version) {
-    return is_competing_version(version) && version.sequence == sequence && version.kind != ExtentKind::kLost &&
-           count_votes(version) == count_votes(*best);
+    return is_competing_version(version) && version.sequence == sequence &&
+           version.kind != ExtentKind::kLost && count_votes(version) == count_votes(*best);
   };
   if (std::ranges::any_of(versions, is_competing_version) &&
       (best->kind == ExtentKind::kLost || count_votes(*best) < 2 || std::ranges::any_of(versions, is_tied))) {
@@ -187,7 +187,7 @@ std::optional<size_t> select_legacy_version(std::span<const ReplicaPage> pages,
 
 // Precondition: as for compare_versions, and the sector is legacy.
 void compare_legacy_versions(std::span<const ReplicaPage> pages, std::span<const Version> versions,
-                             uint64_t sequence, ByteRange range, LegacyScope legacy,
+                             Sequence sequence, ByteRange range, LegacyScope legacy,
                              PageDifferences& result) {
   if (!legacy.has_all_replicas) {
     result.is_undecided = true;
@@ -215,7 +215,7 @@ void compare_legacy_versions(std::span<const ReplicaPage> pages, std::span<const
   result.has_legacy_conflict = true;
   add_difference(result.differences, {wire::FINDING_KIND_CONFLICT, range}, versions.size());
   const Version& local = versions.front();
-  const uint64_t marker_sequence = std::min(legacy.sequence, pages.front().history.position.sequence);
+  const Sequence marker_sequence = std::min(legacy.sequence, pages.front().history.position.sequence);
   if (local.kind == ExtentKind::kLost || (local.sequence > 0 && !is_unverified_copy(pages.front(), local))) {
     return;
   }
@@ -253,8 +253,8 @@ bool AppliedHistory::has_forgotten_position(wire::Position other) const {
          other.epoch < epoch_ends.front().epoch;
 }
 
-uint64_t AppliedHistory::find_common_sequence(const AppliedHistory& fork) const {
-  uint64_t sequence = 0;
+Sequence AppliedHistory::find_common_sequence(const AppliedHistory& fork) const {
+  Sequence sequence{};
   for (const wire::Position end : epoch_ends) {
     const auto listed = std::ranges::lower_bound(fork.epoch_ends, end.epoch, {}, &wire::Position::epoch);
     const wire::Position fork_end = listed == fork.epoch_ends.end() ? fork.position : *listed;
@@ -276,9 +276,9 @@ Result<ReplicaPage> decode_replica_page(wire::StorageServer server, const wire::
       .next_offset = message.next_offset(),
       .metadata_checksum = message.metadata_crc32c(),
       .is_verified = message.is_verified(),
-      .legacy_sequence = message.legacy_sequence(),
-      .original_sequence = message.original_sequence(),
-      .copied_sequence = message.copied_sequence(),
+      .legacy_sequence = Sequence(message.legacy_sequence()),
+      .original_sequence = Sequence(message.original_sequence()),
+      .copied_sequence = Sequence(message.copied_sequence()),
       .is_lagging = message.is_lagging()};
   ASSIGN_OR_RETURN(page.extents, decode_page_extents(message));
   const uint64_t checksum_count =

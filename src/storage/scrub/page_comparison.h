@@ -32,7 +32,7 @@ struct AppliedHistory {
   bool has_forgotten_position(wire::Position other) const;
   // Returns the last sequence that this history is known to share with `fork`, or 0. Only the epochs
   // that have ended in this history count.
-  uint64_t find_common_sequence(const AppliedHistory& fork) const;
+  Sequence find_common_sequence(const AppliedHistory& fork) const;
   bool may_exclude_position(wire::Position other) const {
     return excludes_position(other) || has_forgotten_position(other);
   }
@@ -50,9 +50,9 @@ struct ReplicaPage {
   uint32_t metadata_checksum = 0;
   bool is_verified = false;
   // As in wire::ExtentPage.
-  uint64_t legacy_sequence = 0;
-  uint64_t original_sequence = 0;
-  uint64_t copied_sequence = 0;
+  Sequence legacy_sequence{};
+  Sequence original_sequence{};
+  Sequence copied_sequence{};
   bool is_lagging = false;
 };
 
@@ -84,7 +84,7 @@ struct PageDifferences {
   bool has_undecided_difference = false;
   bool has_legacy_conflict = false;
   // The highest version with a conflict that is not legacy, or 0.
-  uint64_t conflict_sequence = 0;
+  Sequence conflict_sequence{};
   // Lost extents for the legacy conflicts in which the first page has no version of its own. They keep a
   // conflict from being decided by the replacement of the replicas on one side.
   std::vector<engine::VersionedExtent> conflict_markers;
@@ -95,7 +95,7 @@ struct PageDifferences {
 // Replica::record_conflict applies the same rules to later data.
 struct LegacyScope {
   // 0 if no sector is legacy.
-  uint64_t sequence = 0;
+  Sequence sequence{};
   bool has_all_replicas = false;
 };
 

@@ -260,9 +260,9 @@ Task<Result<>> ReplicaComparison::copy_from_lagging_peers(const Pages& pages,
 }
 
 LegacyScope ReplicaComparison::get_legacy_scope(const Pages& pages) const {
-  const uint64_t sequence =
+  const Sequence sequence =
       std::ranges::max_element(pages, {}, &ReplicaPage::legacy_sequence)->legacy_sequence;
-  return {sequence > options_.after_sequence ? sequence : 0, has_all_replicas(pages)};
+  return {Sequence(sequence > options_.after_sequence ? sequence : 0), has_all_replicas(pages)};
 }
 
 wire::ReadPageRequest ReplicaComparison::make_request(ByteRange range) const {
@@ -281,8 +281,9 @@ wire::ReadPageRequest ReplicaComparison::make_request(ByteRange range) const {
 Task<Result<ReplicaPage>> ReplicaComparison::fetch_page(wire::StorageServer peer,
                                                         wire::ReadPageRequest request) {
   request.set_allows_lagging(allows_lagging_peers_);
-  CO_ASSIGN_OR_RETURN(const auto reply, co_await context_.call_peer(peer, request.log_id(), wire::kReadPage,
-                                                                    request, request.traffic_class()));
+  CO_ASSIGN_OR_RETURN(const auto reply,
+                      co_await context_.call_peer(peer, LogId(request.log_id()), wire::kReadPage, request,
+                                                  request.traffic_class()));
   co_return decode_replica_page(std::move(peer), request, reply.message);
 }
 
@@ -502,7 +503,7 @@ Task<Result<>> ReplicaComparison::repair_local_replica(const Pages& pages,
 }
 
 Task<Result<>> ReplicaComparison::write_conflict_markers(std::span<const engine::VersionedExtent> markers,
-                                                         uint64_t sequence) {
+                                                         Sequence sequence) {
   while (!markers.empty()) {
     const auto batch = markers.first(std::min<size_t>(markers.size(), wire::kMaxRecordExtentCount));
     engine::ExtentData data{.extents = {batch.begin(), batch.end()}};
@@ -514,7 +515,7 @@ Task<Result<>> ReplicaComparison::write_conflict_markers(std::span<const engine:
 }
 
 Task<> ReplicaComparison::forward_differences(const Pages& pages, std::span<const Difference> differences,
-                                              uint64_t conflict_sequence) {
+                                              Sequence conflict_sequence) {
   for (size_t index = 1; index < pages.size(); ++index) {
     std::optional<ByteRange> span;
     for (const Difference& difference : differences) {
@@ -526,7 +527,7 @@ Task<> ReplicaComparison::forward_differences(const Pages& pages, std::span<cons
         span = make_range(span.value_or(difference.range).offset, difference.range.end());
       }
     }
-    if (!span || unrepaired_peer_ids_.contains(pages[index].server.server_id())) {
+    if (!span || unrepaired_peer_ids_.contains(ServerId(pages[index].server.server_id()))) {
       continue;
     }
     wire::CompareReplicasRequest request;
@@ -539,7 +540,7 @@ Task<> ReplicaComparison::forward_differences(const Pages& pages, std::span<cons
             co_await context_.call_peer(pages[index].server, LogId(request.log_id()), wire::kCompareReplicas,
                                         request, wire::TRAFFIC_CLASS_REPAIR);
         !reply) {
-      unrepaired_peer_ids_.insert(pages[index].server.server_id());
+      unrepaired_peer_ids_.insert(ServerId(pages[index].server.server_id()));
       log_warning("a peer did not repair its replica: log_id={} offset={} peer={} error={}", request.log_id(),
                   span->offset, pages[index].server.name(), reply.error().message);
     }

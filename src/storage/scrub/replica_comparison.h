@@ -71,9 +71,9 @@ class ReplicaComparison {
   // Adds what it could not repair to damaged_ranges.
   Task<Result<>> repair_local_replica(const Pages& pages, std::span<const Difference> differences,
                                       std::vector<ByteRange>& damaged_ranges);
-  Task<Result<>> write_conflict_markers(std::span<const engine::VersionedExtent> markers, uint64_t sequence);
+  Task<Result<>> write_conflict_markers(std::span<const engine::VersionedExtent> markers, Sequence sequence);
   Task<> forward_differences(const Pages& pages, std::span<const Difference> differences,
-                             uint64_t conflict_sequence);
+                             Sequence conflict_sequence);
 
   ShardContext& context_;
   Replica& replica_;

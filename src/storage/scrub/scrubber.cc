@@ -60,11 +60,12 @@ Task<Result<wire::CompareReplicasResponse>> Scrubber::handle_compare(
 }
 
 Task<Result<rpc::Reply<wire::ExtentPage>>> Scrubber::handle_read_page(const wire::ReadPageRequest& request) {
-  if (!request.allows_lagging() || replicas_.check_member(request.log_id()) != wire::LOG_STATUS_QUARANTINED) {
-    CO_RETURN_IF_ERROR(find_member(request.log_id()));
+  if (!request.allows_lagging() ||
+      replicas_.check_member(LogId(request.log_id())) != wire::LOG_STATUS_QUARANTINED) {
+    CO_RETURN_IF_ERROR(find_member(LogId(request.log_id())));
   }
-  CO_ASSIGN_OR_RETURN(auto reply,
-                      co_await read_replica_page(context_, *replicas_.find_entry(request.log_id()), request));
+  CO_ASSIGN_OR_RETURN(auto reply, co_await read_replica_page(
+                                      context_, *replicas_.find_entry(LogId(request.log_id())), request));
   // What a peer's scrubber reads here counts toward this shard's rate.
   if (request.traffic_class() == wire::TRAFFIC_CLASS_PREFETCH && schedule_) {
     schedule_->charge_bytes(reply.message.sector_crc32cs_size() * kSectorSize);

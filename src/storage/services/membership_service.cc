@@ -53,11 +53,11 @@ Task<Result<wire::LogResponse>> MembershipService::handle_create_log(const wire:
 
 Task<Result<wire::LogResponse>> MembershipService::handle_set_label(const wire::SetLabelRequest& request) {
   CO_RETURN_IF_ERROR(validate_label(request.label()));
-  const wire::LogStatus status = replicas_.check_replica(request.log_id());
+  const wire::LogStatus status = replicas_.check_replica(LogId(request.log_id()));
   if (status == wire::LOG_STATUS_OK) {
-    replicas_.find_entry(request.log_id())->replace_label(request.label());
+    replicas_.find_entry(LogId(request.log_id()))->replace_label(request.label());
   }
-  co_return co_await replicas_.make_response(request.log_id(), status);
+  co_return co_await replicas_.make_response(LogId(request.log_id()), status);
 }
 
 Task<Result<wire::LogResponse>> MembershipService::handle_set_membership(
@@ -118,16 +118,16 @@ Task<Result<wire::LogResponse>> MembershipService::handle_delete_log(const wire:
 }
 
 Task<Result<>> MembershipService::save_abandoned_writes(const wire::DeleteLogRequest& request) {
-  Replica* const replica = replicas_.find_entry(request.log_id());
+  Replica* const replica = replicas_.find_entry(LogId(request.log_id()));
   if (replica == nullptr ||
       !apply_abandoned_records(*replica, request, request.excluding_membership_number())) {
     co_return {};
   }
   CO_RETURN_IF_ERROR(
-      co_await context_.engine.wait_until_durable(request.log_id(), wire::TRAFFIC_CLASS_GUEST));
+      co_await context_.engine.wait_until_durable(LogId(request.log_id()), wire::TRAFFIC_CLASS_GUEST));
   const wire::Position recovered = wire::decode_position(request.recovered_position());
   const AppliedHistory history{recovered, {recovered}};
-  co_return co_await save_lost_writes(context_, request.log_id(), history);
+  co_return co_await save_lost_writes(context_, LogId(request.log_id()), history);
 }
 
 Task<Result<wire::ListLogsResponse>> MembershipService::handle_list_logs(

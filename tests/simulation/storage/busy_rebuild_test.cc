@@ -1,5 +1,6 @@
 // Replacements of a member while the log is being written.
 
+#include "base/io/combinators.h"
 #include "replication/repair/replica_calls.h"
 #include "tests/simulation/storage/copy_verification_test.h"
 
@@ -85,14 +86,14 @@ TEST_F(BusyRebuildTest, CopyToAServerThatIsSlowerThanTheWriterStopsRepeatingItsP
   EXPECT_LT(get_copied_bytes(), 12 * kWrittenSize);
 }
 
-TEST_F(BusyRebuildTest, PassWithoutCreditWaitsForASaturatedSource) {
+TEST_F(BusyRebuildTest, PassInTheGuestClassWaitsForASaturatedSource) {
   write_committed_records({0, 1, 2});
   storage.get_node(2).kill();
   storage.get_node(3).get_disk().get_options().bytes_per_second = 4 * kMiB;
   start_writer();
   bool has_delayed_reads = false;
   first_host.node.spawn([&](Runtime&) -> Task<> {
-    // The third pass is the first without credit.
+    // The third pass is the first in the guest class.
     while (get_copied_bytes() < 5 * kWrittenSize / 2) {
       co_await sleep_for(10ms);
     }
@@ -129,8 +130,7 @@ TEST_F(BusyRebuildTest, LearnerKeepsItsCopyWhileItsOnlySourceRestarts) {
   expect_all_data(3);
 }
 
-// Urgent transfers take no credit, and keep the slow server from granting any for longer than an export
-// lasts.
+// The urgent transfers saturate the slow server for longer than an export lasts.
 TEST_F(BusyRebuildTest, LearnerKeepsItsCopyBesideUrgentTransfers) {
   write_committed_records({0, 1, 2}, 6);
   std::vector<wire::LogLayout> urgent_logs;
@@ -160,14 +160,24 @@ TEST_F(BusyRebuildTest, LearnerKeepsItsCopyBesideUrgentTransfers) {
   EXPECT_OK(admin.run(caller.catch_up_replica(storage.get_server(3), sources)));
 }
 
-TEST_F(BusyRebuildTest, PagesThatStopWaitingForCreditDoNotFillItsQueue) {
-  const auto count_waiting_requests = []() -> Task<uint64_t> {
-    CreditScheduler credits;
-    const auto stalled_operation = credits.track_operation(wire::TRAFFIC_CLASS_REPAIR, kGiB);
-    EXPECT_OK(co_await credits.acquire_page_credit("peer", wire::TRAFFIC_CLASS_REPAIR, kMiB));
-    co_return credits.get_waiting_count();
-  };
-  EXPECT_EQ(admin.run(count_waiting_requests()), 0U);
+// The transfers share one window, which admits one page at a time on such a device.
+TEST_F(BusyRebuildTest, PagesStopWaitingForTheWindowBeforeTheirExportsExpire) {
+  std::vector<wire::LogLayout> logs;
+  while (logs.size() < 24) {
+    first_host.log = storage.create_log({0, 1, 3});
+    if (first_host.log.log_id() % 2 == log.log_id() % 2) {
+      first_host.replicate_record({0, 1}, {.range = {0, 128 * kKiB}, .commit_sequence = Sequence(1)});
+      logs.push_back(first_host.log);
+    }
+  }
+  storage.get_node(3).get_disk().get_options().sync_latency = 2s;
+  std::vector<Task<Result<>>> transfers;
+  std::deque<repair::ReplicaCaller> callers;
+  for (const wire::LogLayout& layout : logs) {
+    const repair::ReplicaReplies sources{{storage.get_server(0), storage.probe_replica(0, LogId(layout.log_id()))}};
+    transfers.push_back(callers.emplace_back(pool, layout).catch_up_replica(storage.get_server(3), sources));
+  }
+  EXPECT_OK(admin.run(run_all(std::move(transfers))));
 }
 
 }  // namespace

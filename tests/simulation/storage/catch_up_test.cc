@@ -169,6 +169,20 @@ TEST_F(TwoSourceCatchUpTest, ReadsFromTheFirstSourceWhatTheSecondHasLost) {
   check_copy(last);
 }
 
+// The second source alone has applied an overwrite, whose sequence a later epoch uses again.
+TEST_F(TwoSourceCatchUpTest, CopiesNoVersionThatOnlyTheSecondSourceHas) {
+  const TestWrite last = write_records({0, 1}, kRecordCount);
+  wire::Position position = last.get_position();
+  for (uint64_t index = 0; index + 1 < kRecordCount; ++index) {
+    const TestWrite lost{position, Epoch(3), 7, {index * kMiB, kMiB}, position.sequence + 1};
+    first_host.replicate_record({1}, lost);
+    position = lost.get_position();
+  }
+  ASSERT_OK(run_catch_up());
+  storage.get_node(1).kill();
+  check_copy(last);
+}
+
 TEST_F(TwoSourceCatchUpTest, SurvivesTheLossOfTheSecondSource) {
   const TestWrite last = write_records({0, 1}, kRecordCount);
   admin.spawn([this](Runtime&) -> Task<> {

@@ -17,6 +17,8 @@ struct IndexDamage {
   bool should_remove_verification = false;
   // Removes the epochs of the extents, which earlier releases did not store.
   bool should_remove_epochs = false;
+  // Removes the attributes that version 0.2.0 did not store.
+  bool should_remove_later_attributes = false;
 };
 
 inline std::string remove_verification(std::string_view encoded_log) {
@@ -27,6 +29,25 @@ inline std::string remove_verification(std::string_view encoded_log) {
     EXPECT_TRUE(attributes.ParseFromString(log.attributes()));
     attributes.clear_copied_sequence();
     attributes.clear_verified_sequence();
+    log.set_attributes(attributes.SerializeAsString());
+  }
+  return log.SerializeAsString();
+}
+
+inline std::string remove_later_attributes(std::string_view encoded_log) {
+  engine::format::LogValue log;
+  ReplicaAttributes attributes;
+  EXPECT_TRUE(log.ParseFromString(std::string(encoded_log)));
+  if (log.log_id() != kFormatMarkerLogId) {
+    EXPECT_TRUE(attributes.ParseFromString(log.attributes()));
+    const std::set<int> released_numbers{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 15, 20, 21, 22, 23};
+    std::vector<const google::protobuf::FieldDescriptor*> fields;
+    ReplicaAttributes::GetReflection()->ListFields(attributes, &fields);
+    for (const google::protobuf::FieldDescriptor* field : fields) {
+      if (!released_numbers.contains(field->number())) {
+        ReplicaAttributes::GetReflection()->ClearField(&attributes, field);
+      }
+    }
     log.set_attributes(attributes.SerializeAsString());
   }
   return log.SerializeAsString();
@@ -55,6 +76,8 @@ inline Task<Result<std::unique_ptr<engine::KeyValueStore>>> open_damaged_index(R
       updates.push_back({key, remove_epoch(cursor->get_value())});
     } else if (key.front() == static_cast<char>(engine::KeyType::kLog) && damage.should_remove_verification) {
       updates.push_back({key, remove_verification(cursor->get_value())});
+    } else if (key.front() == static_cast<char>(engine::KeyType::kLog) && damage.should_remove_later_attributes) {
+      updates.push_back({key, remove_later_attributes(cursor->get_value())});
     }
   }
   if (!updates.empty()) {

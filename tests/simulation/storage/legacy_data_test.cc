@@ -3,11 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "base/io/file_util.h"
-#include "base/rpc/server.h"
 #include "protocol/methods/repair_methods.h"
 #include "replication/repair/forced_recovery.h"
 #include "replication/repair/replica_calls.h"
-#include "storage/messages/peer_methods.h"
 #include "tests/simulation/storage/copy_verification_test.h"
 
 namespace handoff::storage {
@@ -182,47 +180,6 @@ TEST_F(LegacyDataTest, LostBranchOfAFormerMemberIsNotSalvaged) {
   }
 }
 
-TEST_F(LegacyDataTest, LostBranchOfAFormerMemberThatRunsVersion01IsNotSalvaged) {
-  write_fork(1, 0);
-  corrupt_block(0, kFlushedWrite);
-  corrupt_block(2, kFlushedWrite);
-  upgrade_servers({0, 2});
-  ASSERT_OK(admin.run(replace_server(1, 3)));
-  simulation.run_for(2 * Scrubber::kFirstPassDelay);
-  restart_with_damage(1, kLegacyFormat);
-  // It forwards the exports of server 1 without the fields that version 0.1 lacks.
-  sim::Node& proxy = simulation.add_node("old-server");
-  proxy.start_process([this](Runtime& runtime) -> Task<> {
-    rpc::ClientPool clients(runtime);
-    rpc::Client& client = clients.get_client(wire::get_log_endpoint(storage.get_server(1), log.log_id()));
-    rpc::Server server(runtime);
-    server.register_handler(
-        wire::kBeginExport,
-        [&](rpc::Call<wire::BeginExportRequest> call) -> Task<Result<rpc::Reply<wire::BeginExportResponse>>> {
-          CO_ASSIGN_OR_RETURN(auto reply, co_await client.call(wire::kBeginExport, call.message, 5s));
-          reply.message.clear_legacy_sequence();
-          reply.message.clear_epoch_ends();
-          co_return std::move(reply);
-        });
-    server.register_handler(wire::kReadExportPage, [&](rpc::Call<wire::ReadExportPageRequest> call) {
-      return client.call(wire::kReadExportPage, std::move(call.message), 5s);
-    });
-    CO_ASSERT_OK(server.listen("old-server:7000"));
-    co_await sleep_until(kNoDeadline);
-  });
-  simulation.run_for(1s);
-  wire::StorageServer old_server = storage.get_server(1);
-  old_server.set_address("old-server:7000");
-  old_server.set_shard_count(1);
-
-  const auto result = admin.run(repair::ReplicaCaller(pool, log).salvage_lost_extents(
-      storage.get_server(3), old_server, /*should_read_data=*/false));
-  proxy.kill();
-  EXPECT_ERROR(read_range(3, kForkedRange), ErrorCode::kCorruption);
-  ASSERT_FALSE(result);
-  EXPECT_THAT(result.error().message, testing::HasSubstr("not known to be in the log's history"));
-}
-
 TEST_F(LegacyDataTest, ForcedRecoverySavesTheOnlyIntactCopyThatItCannotIdentify) {
   write_committed_records({0, 1, 2}, 2);
   corrupt_block(0, get_write(1));
@@ -276,33 +233,6 @@ TEST_F(LegacyDataTest, SalvageThatReadsDataCopiesOnlyBlocksWithTheStoredChecksum
   };
   EXPECT_EQ(count_lost_extents(get_write(1).range.offset), 0);
   EXPECT_EQ(count_lost_extents(kForkedRange.offset), 1);
-}
-
-TEST_F(LegacyDataTest, CatchUpThatVersion01RejectsSaysToUpgradeTheServer) {
-  write_committed_records({0, 1}, 1);
-  sim::Node& node = simulation.add_node("old-server");
-  node.start_process([](Runtime& runtime) -> Task<> {
-    using Reply = rpc::Reply<wire::LogResponse>;
-    rpc::Server server(runtime);
-    server.register_handler(wire::kProbe,
-                            [](rpc::Call<wire::ProbeRequest>) -> Task<Result<Reply>> { co_return Reply{}; });
-    server.register_handler(wire::kCatchUp, [](rpc::Call<wire::CatchUpRequest>) -> Task<Result<Reply>> {
-      co_return make_error(ErrorCode::kUnavailable, "transfer failed: unknown extent kind: index=0 kind=3");
-    });
-    CO_ASSERT_OK(server.listen("old-server:7000"));
-    co_await sleep_until(kNoDeadline);
-  });
-  simulation.run_for(1s);
-  wire::StorageServer old_server = storage.get_server(2);
-  old_server.set_name("old-server");
-  old_server.set_address("old-server:7000");
-  old_server.set_shard_count(1);
-  const repair::ReplicaCaller caller(pool, log);
-  const Result<> result =
-      admin.run(caller.catch_up_replica(old_server, admin.run(caller.probe_servers(log.membership()))));
-  node.kill();
-  ASSERT_FALSE(result);
-  EXPECT_THAT(result.error().message, testing::HasSubstr("upgrade old-server and try again"));
 }
 
 TEST_F(LegacyDataTest, OlderVersionOnOneReplicaIsRepaired) {

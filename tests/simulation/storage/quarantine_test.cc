@@ -108,7 +108,7 @@ class QuarantineTest : public StorageTest {
 
   Result<> reinstate_replicas() {
     return admin.run(
-        repair::reinstate_replicas(pool, log, {}, [this](wire::Membership membership) -> Task<Result<>> {
+        repair::reinstate_replicas(pool, log, [this](wire::Membership membership) -> Task<Result<>> {
           *log.mutable_membership() = membership;
           first_host.log = second_host.log = log;
           co_return {};
@@ -281,7 +281,7 @@ TEST_F(QuarantineTest, ReinstatementFailsIfTheServerRestartsDuringIt) {
     co_await sleep_for(1s);
     co_return {};
   };
-  EXPECT_ERROR(admin.run(repair::reinstate_replicas(pool, log, {}, restart_during_store)),
+  EXPECT_ERROR(admin.run(repair::reinstate_replicas(pool, log, restart_during_store)),
                ErrorCode::kFailedPrecondition);
   EXPECT_TRUE(has_status(wire::LOG_STATUS_QUARANTINED));
 }

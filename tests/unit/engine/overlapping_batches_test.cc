@@ -20,6 +20,20 @@ class OverlappingBatchesTest : public EngineFixture {
     disk.get_options().sync_latency = sim::DiskOptions().sync_latency;
   }
 
+  // Cuts the power before a seal follows two overlapping batches of different logs. The first has the
+  // attributes "first" and the data of seed 1.
+  void write_acknowledged_overlapping_records() {
+    simulation.run_for(10s);
+    disk.get_options().sync_latency = 5ms;
+    ASSERT_OK(engine->append_record(kLogId, make_next_record(*engine, kLogId, {{0, kBlockSize}}, 1), wire::TRAFFIC_CLASS_SWITCHOVER));
+    engine->set_attributes(kLogId, "first");
+    std::ignore = engine->wait_until_durable(kLogId, wire::TRAFFIC_CLASS_SWITCHOVER);
+    simulation.run_for(100us);
+    ASSERT_OK(engine->append_record(kOtherLogId, make_next_record(*engine, kOtherLogId, {{0, kBlockSize}}, 2), wire::TRAFFIC_CLASS_GUEST));
+    ASSERT_OK(wait_until_durable(kOtherLogId));
+    cut_power();
+  }
+
   // Keeps every write, so that the test chooses which one is torn.
   void cut_power() {
     engine.reset();
@@ -70,6 +84,37 @@ TEST_F(OverlappingBatchesTest, TornPayloadDiscardsItsSuccessors) {
   corrupt_data(1);
   ASSERT_OK(restart_engine(sim::PowerLossMode::kKeepUnsynced));
   EXPECT_TRUE(engine->find_log(kLogId)->tail.empty());
+}
+
+TEST_F(OverlappingBatchesTest, ReportsTheAcknowledgedSuccessorOfACorruptPayloadAsDropped) {
+  write_acknowledged_overlapping_records();
+  corrupt_data(1);
+  ASSERT_OK(restart_engine(sim::PowerLossMode::kKeepUnsynced));
+  ASSERT_TRUE(engine->find_log(kOtherLogId)->tail.empty());
+  EXPECT_TRUE(engine->has_dropped_mutation(kLogId));
+  EXPECT_TRUE(engine->has_dropped_mutation(kOtherLogId));
+}
+
+TEST_F(OverlappingBatchesTest, ReportsTheAcknowledgedSuccessorOfACorruptOperationListAsDroppedOnce) {
+  write_acknowledged_overlapping_records();
+  ASSERT_EQ(disk.corrupt_pattern("first"), 1);
+  ASSERT_OK(restart_engine(sim::PowerLossMode::kKeepUnsynced));
+  ASSERT_TRUE(engine->find_log(kOtherLogId)->tail.empty());
+  EXPECT_TRUE(engine->has_dropped_mutation(kOtherLogId));
+  ASSERT_OK(restart_engine(sim::PowerLossMode::kKeepUnsynced));
+  EXPECT_FALSE(engine->has_dropped_mutation(kOtherLogId));
+}
+
+TEST_F(OverlappingBatchesTest, RaisedBacklogSharesItsClassWithOtherLogs) {
+  disk.get_options().bytes_per_second = 4 * kMiB;
+  for (uint64_t index = 0; index < 32; ++index) {
+    ASSERT_OK(engine->append_record(kOtherLogId, make_next_record(*engine, kOtherLogId, {{index * kMiB, 128 * kKiB}}), wire::TRAFFIC_CLASS_WRITEBACK));
+  }
+  // The call raises the class.
+  std::ignore = engine->wait_until_durable(kOtherLogId, wire::TRAFFIC_CLASS_GUEST);
+  ASSERT_OK(engine->append_record(kLogId, make_next_record(*engine, kLogId, {{0, kBlockSize}}), wire::TRAFFIC_CLASS_GUEST));
+  ASSERT_OK(node.run(engine->wait_until_durable(kLogId, wire::TRAFFIC_CLASS_GUEST)));
+  EXPECT_LT(engine->find_durable_log(kOtherLogId)->tail.size(), 8);
 }
 
 TEST_F(OverlappingBatchesTest, RefusesToOpenIfASealedBatchIsUnreadable) {

@@ -71,10 +71,12 @@ void encode_extent_value(const StoredExtent& extent, format::ExtentValue& value)
 
 Result<StoredExtent> decode_extent_value(const format::ExtentValue& value, uint64_t end_offset) {
   const uint64_t length = value.sector_count() * kSectorSize;
-  StoredExtent extent{
-      {{end_offset - length, length}, static_cast<ExtentKind>(value.kind()), value.sequence(), value.epoch()},
-      value.address(),
-      {value.checksums().begin(), value.checksums().end()}};
+  StoredExtent extent{{{end_offset - length, length},
+                       static_cast<ExtentKind>(value.kind()),
+                       Sequence(value.sequence()),
+                       Epoch(value.epoch())},
+                      value.address(),
+                      {value.checksums().begin(), value.checksums().end()}};
   if (end_offset > kMaxDiskSize || value.sector_count() > end_offset / kSectorSize ||
       value.kind() > static_cast<uint32_t>(ExtentKind::kLost) ||
       (extent.kind == ExtentKind::kData &&
