@@ -29,11 +29,11 @@ TEST(CatalogReserveTest, CatalogAppendsCommitOnServersThatRefuseAllOtherData) {
   for (uint64_t index = 0; append_record(host, index); ++index) {
     ASSERT_LT(index, 128);
   }
-  EXPECT_ERROR(host.run(host.group->get_disk(0).acquire_credit(0, kMiB, 1, wire::TRAFFIC_CLASS_GUEST)),
+  EXPECT_ERROR(host.run(host.group->get_disk(0).wait_for_capacity(0, kMiB, wire::TRAFFIC_CLASS_GUEST)),
                ErrorCode::kNoSpace);
 
   for (uint64_t index = 0; index < 2; ++index) {
-    EXPECT_OK(leader.run(leader.group->get_disk(0).acquire_credit(0, kMiB, 1, wire::TRAFFIC_CLASS_GUEST)));
+    EXPECT_OK(leader.run(leader.group->get_disk(0).wait_for_capacity(0, kMiB, wire::TRAFFIC_CLASS_GUEST)));
     EXPECT_OK(append_record(leader, index));
   }
 }

@@ -50,8 +50,8 @@ class ForgottenMembershipTest : public testing::Test, protected ReplicationClust
   }
 
   // Repeats the owner's empty append on server 0, and returns the replica's trust afterwards.
-  wire::ReplicaTrust send_vouching_append(uint64_t membership_number, uint64_t commit_sequence) {
-    const wire::LogResponse probe = storage.probe_replica(0, get_data_log().log_id()).value();
+  wire::ReplicaTrust send_confirming_append(uint64_t membership_number, uint64_t commit_sequence) {
+    const wire::LogResponse probe = storage.probe_replica(0, LogId(get_data_log().log_id())).value();
     wire::AppendRequest request;
     request.set_membership_number(membership_number);
     request.set_epoch(probe.state().promised_epoch());
@@ -78,7 +78,7 @@ TEST_F(ForgottenMembershipTest, AcknowledgementFromBeforeAReinstatementCommitsNo
   partition_servers(first_host, {1});
   roll_back_server(1, second_snapshot);
   ASSERT_OK(storage.get_admin_node().run(
-      repair::reinstate_replicas(storage.get_admin_pool(), log, {}, create_membership_store(log))));
+      repair::reinstate_replicas(storage.get_admin_pool(), log, create_membership_store(log))));
   roll_back_server(0, first_snapshot);
   heal_and_drop_traffic(first_host);
   partition_servers(first_host, {1, 2});
@@ -131,7 +131,7 @@ TEST_F(ForgottenMembershipTest, IdleOwnerConfirmsAReplicaThatMissedAMembershipBe
   ASSERT_EQ(get_replica_state(2, log).trust(), wire::REPLICA_TRUST_UNCONFIRMED);
 
   EXPECT_FALSE(storage.get_admin_node().run(
-      repair::reinstate_replicas(storage.get_admin_pool(), log, {}, create_membership_store(log))));
+      repair::reinstate_replicas(storage.get_admin_pool(), log, create_membership_store(log))));
   simulation.run_for(3s);
 
   EXPECT_EQ(get_replica_state(2, log).membership().number(), log.membership().number());
@@ -144,8 +144,8 @@ TEST_F(ForgottenMembershipTest, AppendDoesNotConfirmAReplicaWithAnOlderMembershi
   roll_back_server(0, take_snapshot(0));
   const uint64_t last_sequence = get_replica_state(0, log).last().sequence();
 
-  EXPECT_EQ(send_vouching_append(3, last_sequence), wire::REPLICA_TRUST_UNCONFIRMED);
-  EXPECT_EQ(send_vouching_append(1, last_sequence), wire::REPLICA_TRUST_CONFIRMED);
+  EXPECT_EQ(send_confirming_append(3, last_sequence), wire::REPLICA_TRUST_UNCONFIRMED);
+  EXPECT_EQ(send_confirming_append(1, last_sequence), wire::REPLICA_TRUST_CONFIRMED);
 }
 
 // The owner has no witness of the records that a replacement or a reinstatement has copied.
@@ -154,8 +154,8 @@ TEST_F(ForgottenMembershipTest, AppendDoesNotConfirmAReplicaThatLacksCommittedRe
   roll_back_server(0, take_snapshot(0));
   const uint64_t last_sequence = get_replica_state(0, log).last().sequence();
 
-  EXPECT_EQ(send_vouching_append(1, last_sequence + 1), wire::REPLICA_TRUST_UNCONFIRMED);
-  EXPECT_EQ(send_vouching_append(1, last_sequence), wire::REPLICA_TRUST_CONFIRMED);
+  EXPECT_EQ(send_confirming_append(1, last_sequence + 1), wire::REPLICA_TRUST_UNCONFIRMED);
+  EXPECT_EQ(send_confirming_append(1, last_sequence), wire::REPLICA_TRUST_CONFIRMED);
 }
 
 }  // namespace

@@ -9,7 +9,7 @@ MachineSnapshot::MachineSnapshot(SimulatedStorage& storage, size_t server_index)
   const wire::StorageServer server = storage.get_server(server_index);
   for (size_t shard_index = 0; shard_index < server.shard_count(); ++shard_index) {
     const auto record =
-        storage.get_options(server_index).open_boot_record(server.server_id(), shard_index).value();
+        storage.get_options(server_index).open_boot_record(ServerId(server.server_id()), shard_index).value();
     records_.push_back({record, record->start_id, record->durable_counter});
   }
 }

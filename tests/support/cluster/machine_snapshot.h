@@ -18,7 +18,7 @@ class MachineSnapshot {
  private:
   struct SavedRecord {
     std::shared_ptr<storage::BootRecord> record;
-    uint64_t start_id = 0;
+    StartId start_id;
     uint64_t durable_counter = 0;
   };
 
