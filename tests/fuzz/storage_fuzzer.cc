@@ -213,7 +213,7 @@ class StorageFuzzer {
         break;
       default:
         send_request(wire::kRecordCounters,
-                     "name: 'storage-9' server_id: 9 witnesses { start_id: 1 durable_counter: 5 }");
+                     "name: 'storage-9' server_id: 9 witnesses {{ start_id: 1 durable_counter: 5 }}");
     }
   }
 

@@ -16,7 +16,8 @@ class BusyRebuildTest : public CopyVerificationTest {
     second_host.holder = first_host.holder;
     second_host.node.spawn([this](Runtime&) -> Task<> {
       for (;; co_await sleep_for(100ms)) {
-        const TestWrite write{last, 3, 1, {last.sequence * kMiB % kWrittenSize, kMiB}, last.sequence + 1};
+        const TestWrite write{
+            last, Epoch(3), 1, {last.sequence * kMiB % kWrittenSize, kMiB}, last.sequence + 1};
         for (const size_t index : {0, 1}) {
           EXPECT_OK(co_await second_host.start_append(index, write));
         }
@@ -35,7 +36,7 @@ TEST_F(BusyRebuildTest, AppendsThatOvertakeTheLastCatchUpDoNotRollTheReplacement
   storage.get_node(2).kill();
   const auto make_committed_write = [](uint64_t sequence) {
     TestWrite write = get_write(sequence);
-    write.commit_sequence = sequence;
+    write.commit_sequence = Sequence(sequence);
     return write;
   };
   const auto write_backlog = [&](wire::Membership joint) -> Task<> {
@@ -68,9 +69,9 @@ TEST_F(BusyRebuildTest, AppendsThatOvertakeTheLastCatchUpDoNotRollTheReplacement
     }
     co_return {};
   };
-  EXPECT_OK(admin.run(repair::replace_member(pool, log, storage.get_server(2).server_id(),
+  EXPECT_OK(admin.run(repair::replace_member(pool, log, ServerId(storage.get_server(2).server_id()),
                                              storage.get_server(3), store_membership)));
-  last = {3, kBacklogCount};
+  last = {Epoch(3), Sequence(kBacklogCount)};
   expect_all_data(3);
   first_host.node.kill();
 }
@@ -105,7 +106,8 @@ TEST_F(BusyRebuildTest, PassInTheGuestClassWaitsForASaturatedSource) {
   });
   const repair::ReplicaCaller caller(pool, log);
   ASSERT_OK(admin.run(caller.create_replica(storage.get_server(3), log.membership())));
-  const repair::ReplicaReplies sources{{storage.get_server(0), storage.probe_replica(0, log.log_id())}};
+  const repair::ReplicaReplies sources{
+      {storage.get_server(0), storage.probe_replica(0, LogId(log.log_id()))}};
   EXPECT_OK(admin.run(caller.catch_up_replica(storage.get_server(3), sources)));
   EXPECT_TRUE(has_delayed_reads);
   first_host.node.kill();
@@ -156,7 +158,8 @@ TEST_F(BusyRebuildTest, LearnerKeepsItsCopyBesideUrgentTransfers) {
   // Only one source, because a replacement discards the copy once each of its sources has failed.
   const repair::ReplicaCaller caller(pool, log);
   ASSERT_OK(admin.run(caller.create_replica(storage.get_server(3), log.membership())));
-  const repair::ReplicaReplies sources{{storage.get_server(0), storage.probe_replica(0, log.log_id())}};
+  const repair::ReplicaReplies sources{
+      {storage.get_server(0), storage.probe_replica(0, LogId(log.log_id()))}};
   EXPECT_OK(admin.run(caller.catch_up_replica(storage.get_server(3), sources)));
 }
 
@@ -174,7 +177,8 @@ TEST_F(BusyRebuildTest, PagesStopWaitingForTheWindowBeforeTheirExportsExpire) {
   std::vector<Task<Result<>>> transfers;
   std::deque<repair::ReplicaCaller> callers;
   for (const wire::LogLayout& layout : logs) {
-    const repair::ReplicaReplies sources{{storage.get_server(0), storage.probe_replica(0, LogId(layout.log_id()))}};
+    const repair::ReplicaReplies sources{
+        {storage.get_server(0), storage.probe_replica(0, LogId(layout.log_id()))}};
     transfers.push_back(callers.emplace_back(pool, layout).catch_up_replica(storage.get_server(3), sources));
   }
   EXPECT_OK(admin.run(run_all(std::move(transfers))));

@@ -111,7 +111,7 @@ TEST_F(CopyVerificationTest, ConflictWithoutMajorityIsReportedAndKept) {
   simulation.run_for(Scrubber::kFirstPassDelay + 5s);
   for (const size_t index : {0, 1, 2}) {
     EXPECT_EQ(storage.get_status(index).damaged_log_ids_size(), 1);
-    EXPECT_ERROR(first_host.try_call(index, wire::kRead, TestHost::make_read({3, 1})),
+    EXPECT_ERROR(first_host.try_call(index, wire::kRead, TestHost::make_read({Epoch(3), Sequence(1)})),
                  ErrorCode::kCorruption);
     wire::ReadPageRequest request;
     request.set_length(kBlockSize);
@@ -121,7 +121,7 @@ TEST_F(CopyVerificationTest, ConflictWithoutMajorityIsReportedAndKept) {
                 TestWrite{.seed = index + 1}.get_data().as_string_view());
   }
 
-  const TestWrite overwrite{.previous = {3, 1}, .seed = 9, .commit_sequence = 2};
+  const TestWrite overwrite{.previous = {Epoch(3), Sequence(1)}, .seed = 9, .commit_sequence = Sequence(2)};
   first_host.replicate_record({0, 1, 2}, overwrite);
   simulation.run_for(2 * Scrubber::kDamageRetryInterval);
   for (const size_t index : {0, 1, 2}) {
@@ -136,7 +136,7 @@ class TiedConflictTest : public CopyVerificationTest {
  protected:
   TiedConflictTest() {
     first_host.replicate_record({0, 2}, write);
-    first_host.replicate_record({1}, {.seed = 2, .commit_sequence = 1});
+    first_host.replicate_record({1}, {.seed = 2, .commit_sequence = Sequence(1)});
     simulation.run_for(5s);
     storage.get_node(2).kill();
     wire::CompareReplicasRequest request;
@@ -144,12 +144,12 @@ class TiedConflictTest : public CopyVerificationTest {
     first_host.call(0, wire::kCompareReplicas, request);
   }
 
-  const TestWrite write{.commit_sequence = 1};
+  const TestWrite write{.commit_sequence = Sequence(1)};
 };
 
 TEST_F(TiedConflictTest, ReadsWaitUntilTheThirdMemberDecides) {
   for (const size_t index : {0, 1}) {
-    EXPECT_EQ(first_host.call(index, wire::kRead, TestHost::make_read({3, 1})).status(),
+    EXPECT_EQ(first_host.call(index, wire::kRead, TestHost::make_read({Epoch(3), Sequence(1)})).status(),
               wire::LOG_STATUS_BEHIND);
   }
   restart_server(2);
@@ -165,7 +165,7 @@ TEST_F(TiedConflictTest, CopyOfOneSideMakesNoMajority) {
   ASSERT_OK(admin.run(replace_server(2, 3)));
   simulation.run_for(2 * Scrubber::kFirstPassDelay);
   for (const size_t index : {0, 1, 3}) {
-    EXPECT_ERROR(first_host.try_call(index, wire::kRead, TestHost::make_read({3, 1})),
+    EXPECT_ERROR(first_host.try_call(index, wire::kRead, TestHost::make_read({Epoch(3), Sequence(1)})),
                  ErrorCode::kCorruption);
   }
 }

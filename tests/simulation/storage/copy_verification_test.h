@@ -76,7 +76,8 @@ inline Task<Result<std::unique_ptr<engine::KeyValueStore>>> open_damaged_index(R
       updates.push_back({key, remove_epoch(cursor->get_value())});
     } else if (key.front() == static_cast<char>(engine::KeyType::kLog) && damage.should_remove_verification) {
       updates.push_back({key, remove_verification(cursor->get_value())});
-    } else if (key.front() == static_cast<char>(engine::KeyType::kLog) && damage.should_remove_later_attributes) {
+    } else if (key.front() == static_cast<char>(engine::KeyType::kLog) &&
+               damage.should_remove_later_attributes) {
       updates.push_back({key, remove_later_attributes(cursor->get_value())});
     }
   }
@@ -101,7 +102,7 @@ class CopyVerificationTest : protected IndexDamageHolder, public StorageTest {
 
   // The record that write_records gives this sequence.
   static TestWrite get_write(uint64_t sequence) {
-    return {.previous = {sequence == 1 ? 0U : 3U, sequence - 1},
+    return {.previous = {Epoch(sequence == 1 ? 0U : 3U), Sequence(sequence - 1)},
             .seed = 99 + sequence,
             .range = {(sequence - 1) * kMiB, kMiB}};
   }
@@ -147,7 +148,7 @@ class CopyVerificationTest : protected IndexDamageHolder, public StorageTest {
   }
 
   Task<Result<wire::Membership>> replace_server(size_t old_index, size_t new_index) {
-    return repair::replace_member(pool, log, storage.get_server(old_index).server_id(),
+    return repair::replace_member(pool, log, ServerId(storage.get_server(old_index).server_id()),
                                   storage.get_server(new_index),
                                   [this](wire::Membership next) -> Task<Result<>> {
                                     *log.mutable_membership() = std::move(next);

@@ -22,7 +22,7 @@ class DamagedCopyTest : public CopyVerificationTest {
   std::vector<TestWrite> write_corrupt_blocks(size_t corrupt_index, uint64_t count) {
     std::vector<TestWrite> writes;
     for (uint64_t index = 0; index < count; ++index) {
-      writes.push_back({last, 3, 1, {index * kMiB, kBlockSize}, index + 1});
+      writes.push_back({last, Epoch(3), 1, {index * kMiB, kBlockSize}, Sequence(index + 1)});
       first_host.replicate_record({0, 1, 2}, writes.back());
       last = writes.back().get_position();
     }
@@ -39,7 +39,8 @@ class DamagedCopyTest : public CopyVerificationTest {
   // Appends one record in each of `count` epochs from first_epoch on.
   void write_epochs(const std::vector<size_t>& server_indexes, uint64_t first_epoch, uint64_t count) {
     for (uint64_t index = 0; index < count; ++index) {
-      const TestWrite write{last, first_epoch + 3 * index, 7, {40 * kMiB, kBlockSize}, last.sequence + 1};
+      const TestWrite write{
+          last, Epoch(first_epoch + 3 * index), 7, {40 * kMiB, kBlockSize}, last.sequence + 1};
       first_host.replicate_record(server_indexes, write);
       last = write.get_position();
     }
@@ -77,7 +78,7 @@ TEST_F(DamagedCopyTest, LearnerRestoresABlockBeforeItsReplicaIsRemoved) {
   ASSERT_FALSE(first_host.check_data(1, get_write(1), last));
 
   ASSERT_OK(admin.run(repair::retire_replica(pool, log, storage.get_server(3))));
-  EXPECT_FALSE(storage.probe_replica(3, log.log_id()).value().has_state());
+  EXPECT_FALSE(storage.probe_replica(3, LogId(log.log_id())).value().has_state());
   EXPECT_TRUE(first_host.check_data(1, get_write(1), last));
 }
 
@@ -117,7 +118,7 @@ TEST_F(DamagedCopyTest, DamageIsReportedAfterARestartUntilAnOverwrite) {
   restart_server(source_index);
   EXPECT_EQ(storage.get_status(source_index).damaged_log_ids_size(), 1);
 
-  first_host.replicate_record({0, 1, 2}, {last, 3, 5, {2 * kMiB, kBlockSize}, last.sequence + 1});
+  first_host.replicate_record({0, 1, 2}, {last, Epoch(3), 5, {2 * kMiB, kBlockSize}, last.sequence + 1});
   simulation.run_for(Scrubber::kDamageRetryInterval + 1s);
   restart_server(source_index);
   EXPECT_EQ(storage.get_status(source_index).damaged_log_ids_size(), 0);
@@ -214,8 +215,8 @@ TEST_P(MissedEpochsTest, ReturningMemberRepairsALostExtentThatItsSourceHasCopied
 
 TEST_P(MissedEpochsTest, ForkRepairsOnlyTheVersionsThatPrecedeIt) {
   write_committed_records({0, 1, 2}, 2);
-  const TestWrite lost{last, 3, 50, {5 * kMiB, kBlockSize}, last.sequence + 1};
-  const TestWrite flushed{last, 6, 70, lost.range, lost.commit_sequence};
+  const TestWrite lost{last, Epoch(3), 50, {5 * kMiB, kBlockSize}, last.sequence + 1};
+  const TestWrite flushed{last, Epoch(6), 70, lost.range, lost.commit_sequence};
   first_host.replicate_record({2}, lost);
   first_host.replicate_record({0, 1}, flushed);
   last = flushed.get_position();
@@ -245,11 +246,11 @@ TEST_P(MissedEpochsTest, ForkIsCopiedAnew) {
   write_committed_records({0, 1, 2}, 2);
   wire::Position previous = last;
   for (uint64_t index = 0; index < 4; ++index) {
-    const TestWrite write{previous, 3, 50, {5 * kMiB, kBlockSize}, previous.sequence + 1};
+    const TestWrite write{previous, Epoch(3), 50, {5 * kMiB, kBlockSize}, previous.sequence + 1};
     first_host.replicate_record({2}, write);
     previous = write.get_position();
   }
-  const TestWrite flushed{last, 6, 70, {5 * kMiB, kBlockSize}, last.sequence + 1};
+  const TestWrite flushed{last, Epoch(6), 70, {5 * kMiB, kBlockSize}, last.sequence + 1};
   first_host.replicate_record({0, 1}, flushed);
   last = flushed.get_position();
   write_epochs({0, 1}, 9, GetParam());
@@ -292,7 +293,7 @@ class LostBranchCopyTest : public DamagedCopyTest {
 };
 
 TEST_F(LostBranchCopyTest, PartialCopyIsDiscardedByACatchUp) {
-  const TestWrite flushed{last, 6, 70, get_write(5).range, last.sequence + 1};
+  const TestWrite flushed{last, Epoch(6), 70, get_write(5).range, last.sequence + 1};
   first_host.replicate_record({1}, flushed);
   last = flushed.get_position();
   write_epochs({1}, 9, 10);
@@ -301,7 +302,7 @@ TEST_F(LostBranchCopyTest, PartialCopyIsDiscardedByACatchUp) {
 }
 
 TEST_F(LostBranchCopyTest, ReplicaAtTheForkAcceptsTheNewBranchOnlyAfterACatchUp) {
-  TestWrite flushed{last, 6, 70, get_write(5).range, last.sequence};
+  TestWrite flushed{last, Epoch(6), 70, get_write(5).range, last.sequence};
   first_host.replicate_record({1}, flushed);
   EXPECT_EQ(first_host.append_record(2, flushed), wire::LOG_STATUS_BEHIND);
   ASSERT_OK(catch_up_from(2, 1));
@@ -314,13 +315,14 @@ TEST_F(LostBranchCopyTest, ReplicaAtTheForkAcceptsTheNewBranchOnlyAfterACatchUp)
 TEST_F(LostBranchCopyTest, ForcedRecoveryKeepsTheIntactCopyOfAReplicaThatItEmpties) {
   corrupt_block(1, get_write(1));
   const repair::ForcedRecovery recovery{
-      .members = {storage.get_server(1), storage.get_server(2), storage.get_server(3)}, .promised_epoch = 3};
+      .members = {storage.get_server(1), storage.get_server(2), storage.get_server(3)},
+      .promised_epoch = Epoch(3)};
   ASSERT_OK(
       admin.run(repair::force_recovery(pool, log, recovery, [&](wire::Membership next) -> Task<Result<>> {
         *first_host.log.mutable_membership() = std::move(next);
         co_return {};
       })));
-  const TestWrite flushed{last, 6, 70, get_write(5).range, last.sequence + 1};
+  const TestWrite flushed{last, Epoch(6), 70, get_write(5).range, last.sequence + 1};
   first_host.replicate_record({1, 2, 3}, flushed);
   last = flushed.get_position();
   expect_only_new_branch(flushed);
@@ -332,7 +334,7 @@ TEST_F(LostBranchCopyTest, ForcedRecoveryKeepsTheIntactCopyOfAReplicaThatItEmpti
 TEST_F(LostBranchCopyTest, ForcedRecoveryIsRepeatedAfterOnlyOneLearnerHasCopied) {
   const repair::ForcedRecovery recovery{
       .members = {storage.get_server(2), storage.get_server(3), storage.get_server(4)},
-      .promised_epoch = 3,
+      .promised_epoch = Epoch(3),
       .accepts_mixed_source = true};
   storage.get_node(1).kill();
   storage.get_node(4).kill();
@@ -348,7 +350,7 @@ TEST_F(LostBranchCopyTest, ForcedRecoveryIsRepeatedAfterOnlyOneLearnerHasCopied)
         *first_host.log.mutable_membership() = std::move(next);
         co_return {};
       })));
-  const TestWrite flushed{last, 6, 70, get_write(5).range, last.sequence + 1};
+  const TestWrite flushed{last, Epoch(6), 70, get_write(5).range, last.sequence + 1};
   first_host.replicate_record({2, 3, 4}, flushed);
   for (const size_t index : {2, 3, 4}) {
     for (const TestWrite& write : {get_write(1), flushed}) {
@@ -368,7 +370,7 @@ TEST_F(LostBranchCopyTest, CopyOfThePartialCopyRefusesTheNewBranchToo) {
   *promotion.mutable_membership()->mutable_members(0) = storage.get_server(3);
   second_host.call(3, wire::kSetMembership, promotion);
   *first_host.log.mutable_membership() = promotion.membership();
-  EXPECT_EQ(first_host.append_record(3, {last, 6, 70, get_write(5).range, last.sequence + 1}),
+  EXPECT_EQ(first_host.append_record(3, {last, Epoch(6), 70, get_write(5).range, last.sequence + 1}),
             wire::LOG_STATUS_BEHIND);
 
   // With only these two left, the operator gives up one of them, and recovers from the other.
@@ -376,14 +378,14 @@ TEST_F(LostBranchCopyTest, CopyOfThePartialCopyRefusesTheNewBranchToo) {
   storage.get_node(3).kill();
   const repair::ForcedRecovery recovery{
       .members = {storage.get_server(2), storage.get_server(4), storage.get_server(1)},
-      .promised_epoch = 6,
+      .promised_epoch = Epoch(6),
       .accepts_mixed_source = true};
   ASSERT_OK(admin.run(
       repair::force_recovery(pool, first_host.log, recovery, [&](wire::Membership next) -> Task<Result<>> {
         *first_host.log.mutable_membership() = std::move(next);
         co_return {};
       })));
-  const TestWrite flushed{last, 9, 71, get_write(5).range, last.sequence + 1};
+  const TestWrite flushed{last, Epoch(9), 71, get_write(5).range, last.sequence + 1};
   first_host.replicate_record({2, 4}, flushed);
   for (const size_t index : {2, 4}) {
     EXPECT_TRUE(first_host.check_data(index, flushed)) << "server_index=" << index;

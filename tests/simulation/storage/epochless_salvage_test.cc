@@ -14,7 +14,7 @@ class EpochlessSalvageTest : public CopyVerificationTest {
   // `writes`.
   void replace_after_epochs(uint64_t epoch_count, const std::vector<TestWrite>& writes) {
     for (uint64_t index = 0; index < epoch_count; ++index) {
-      const TestWrite write{last, 9 + 3 * index, 7, {40 * kMiB, kBlockSize}, last.sequence + 1};
+      const TestWrite write{last, Epoch(9 + 3 * index), 7, {40 * kMiB, kBlockSize}, last.sequence + 1};
       first_host.replicate_record({1, 2}, write);
       last = write.get_position();
     }
@@ -51,8 +51,8 @@ TEST_F(EpochlessSalvageTest, VersionOfTheCurrentEpochIsCopied) {
 }
 
 TEST_F(EpochlessSalvageTest, OnlyVersionsThatPrecedeAForkAreCopied) {
-  const TestWrite lost{last, 3, 50, {5 * kMiB, kBlockSize}, last.sequence + 1};
-  const TestWrite flushed{last, 6, 70, lost.range, lost.commit_sequence};
+  const TestWrite lost{last, Epoch(3), 50, {5 * kMiB, kBlockSize}, last.sequence + 1};
+  const TestWrite flushed{last, Epoch(6), 70, lost.range, lost.commit_sequence};
   first_host.replicate_record({0}, lost);
   first_host.replicate_record({1, 2}, flushed);
   last = flushed.get_position();
@@ -65,7 +65,7 @@ TEST_F(EpochlessSalvageTest, OnlyVersionsThatPrecedeAForkAreCopied) {
 TEST_F(EpochlessSalvageTest, ReplicaOlderThanTheRememberedEpochsIsKeptAndNotCopied) {
   replace_after_epochs(4200, {get_write(1)});
   EXPECT_ERROR(retire_former_member(), ErrorCode::kUnavailable);
-  EXPECT_TRUE(storage.probe_replica(0, log.log_id()).value().has_state());
+  EXPECT_TRUE(storage.probe_replica(0, LogId(log.log_id())).value().has_state());
   expect_lost_data(get_write(1));
 }
 

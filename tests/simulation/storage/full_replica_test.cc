@@ -55,7 +55,7 @@ TEST_P(OverwriteBurstTest, ServerThatIs75PercentLiveNeverBecomesFull) {
     std::vector<Task<Result<rpc::Reply<wire::LogResponse>>>> appends;
     while (appends.size() < GetParam()) {
       const uint64_t index = last.sequence < kRangeCount ? last.sequence : random() % kRangeCount;
-      const TestWrite write{last, 3, 1, {index * kRecordSize, kRecordSize}, last.sequence};
+      const TestWrite write{last, Epoch(3), 1, {index * kRecordSize, kRecordSize}, last.sequence};
       appends.push_back(first_host.start_append(0, write));
       last = write.get_position();
     }

@@ -6,6 +6,7 @@
 #include "protocol/methods/repair_methods.h"
 #include "replication/repair/forced_recovery.h"
 #include "replication/repair/replica_calls.h"
+#include "storage/messages/peer_methods.h"
 #include "tests/simulation/storage/copy_verification_test.h"
 
 namespace handoff::storage {
@@ -198,7 +199,7 @@ TEST_F(LegacyDataTest, ForcedRecoverySavesTheOnlyIntactCopyThatItCannotIdentify)
 
   const repair::ForcedRecovery recovery{
       .members = {storage.get_server(2), storage.get_server(3), storage.get_server(4)},
-      .promised_epoch = 3,
+      .promised_epoch = Epoch(3),
       .accepts_mixed_source = true};
   ASSERT_OK(admin.run(
       repair::force_recovery(pool, log, recovery, [](wire::Membership) -> Task<Result<>> { co_return {}; })));

@@ -9,10 +9,11 @@ namespace {
 class LostWritesTest : public StorageTest {
  protected:
   LostWritesTest() {
-    first_host.replicate_record({0, 1, 2}, {.commit_sequence = 1});
+    first_host.replicate_record({0, 1, 2}, {.commit_sequence = Sequence(1)});
     first_host.replicate_record({2}, lost_write);
-    first_host.replicate_record({2}, {{3, 2}, 3, 0, {2 * kMiB, kMiB}, 3});
-    second_host.replicate_record({0, 1}, {{3, 1}, 6, 3, {3 * kMiB, kBlockSize}, 2});
+    first_host.replicate_record({2}, {{Epoch(3), Sequence(2)}, Epoch(3), 0, {2 * kMiB, kMiB}, Sequence(3)});
+    second_host.replicate_record({0, 1},
+                                 {{Epoch(3), Sequence(1)}, Epoch(6), 3, {3 * kMiB, kBlockSize}, Sequence(2)});
   }
 
   std::string get_saved_path(std::string_view extension) const {
@@ -24,7 +25,7 @@ class LostWritesTest : public StorageTest {
     return node.run(read_file(node.get_runtime().get_file_system(), get_saved_path(extension)));
   }
 
-  const TestWrite lost_write{{3, 1}, 3, 2, {kMiB, kBlockSize}, 2};
+  const TestWrite lost_write{{Epoch(3), Sequence(1)}, Epoch(3), 2, {kMiB, kBlockSize}, Sequence(2)};
   sim::Node& node = storage.get_node(2);
 };
 

@@ -46,7 +46,7 @@ std::vector<Combination> list_combinations() {
 
 class ReplicaCombinationTest : public CopyVerificationTest, public testing::WithParamInterface<Combination> {
  protected:
-  static constexpr TestWrite kOlderWrite{.seed = 1, .commit_sequence = 1};
+  static constexpr TestWrite kOlderWrite{.seed = 1, .commit_sequence = Sequence(1)};
 
   void apply_faults() {
     first_host.replicate_record({0, 1, 2}, kOlderWrite);
@@ -56,8 +56,9 @@ class ReplicaCombinationTest : public CopyVerificationTest, public testing::With
         first_host.replicate_record({index}, flushed);
       }
       for (uint64_t sequence = 1; fault == ReplicaFault::kForked && sequence < 4; ++sequence) {
-        first_host.replicate_record({index},
-                                    {.previous = {3, sequence}, .seed = 3, .commit_sequence = sequence + 1});
+        first_host.replicate_record({index}, {.previous = {Epoch(3), Sequence(sequence)},
+                                              .seed = 3,
+                                              .commit_sequence = Sequence(sequence + 1)});
       }
       simulation.run_for(5s);
       if (fault == ReplicaFault::kCorrupt) {
@@ -84,9 +85,9 @@ class ReplicaCombinationTest : public CopyVerificationTest, public testing::With
   }
 
   const TestWrite flushed{.previous = kOlderWrite.get_position(),
-                          .epoch = 6,
+                          .epoch = Epoch(6),
                           .seed = 2,
-                          .commit_sequence = GetParam().is_applied ? 2U : 1U};
+                          .commit_sequence = Sequence(GetParam().is_applied ? 2U : 1U)};
 };
 
 TEST_P(ReplicaCombinationTest, NoReadIsStaleAndAnIntactCopyRemains) {

@@ -21,12 +21,12 @@ class SalvageTest : public StorageTest, public testing::WithParamInterface<bool>
                     write.get_data().as_string_view().substr(kBlockSize, 32)),
                 0U);
     }
-    EXPECT_OK(
-        admin.run(repair::replace_member(pool, log, storage.get_server(0).server_id(), storage.get_server(3),
-                                         [this](wire::Membership next) -> Task<Result<>> {
-                                           *log.mutable_membership() = std::move(next);
-                                           co_return {};
-                                         })));
+    EXPECT_OK(admin.run(repair::replace_member(pool, log, ServerId(storage.get_server(0).server_id()),
+                                               storage.get_server(3),
+                                               [this](wire::Membership next) -> Task<Result<>> {
+                                                 *log.mutable_membership() = std::move(next);
+                                                 co_return {};
+                                               })));
     first_host.log = log;
     EXPECT_ERROR(first_host.try_call(3, wire::kRead, TestHost::make_read(last, write.range)),
                  ErrorCode::kCorruption);
@@ -38,10 +38,10 @@ class SalvageTest : public StorageTest, public testing::WithParamInterface<bool>
   Result<> retire_former_member() {
     return admin.run(repair::retire_replica(pool, log, storage.get_server(0)));
   }
-  bool has_former_replica() { return storage.probe_replica(0, log.log_id()).value().has_state(); }
+  bool has_former_replica() { return storage.probe_replica(0, LogId(log.log_id())).value().has_state(); }
 
   const TestWrite write{.seed = 7, .range = {kMiB, 4 * kBlockSize}};
-  const TestWrite later_write{.previous = write.get_position(), .seed = 8, .commit_sequence = 2};
+  const TestWrite later_write{.previous = write.get_position(), .seed = 8, .commit_sequence = Sequence(2)};
   wire::Position last = later_write.get_position();
 };
 
@@ -64,7 +64,8 @@ TEST_P(SalvageTest, ReplicaStaysWhileTheMemberThatLacksTheBlockIsDown) {
 }
 
 TEST_P(SalvageTest, OlderVersionDoesNotReplaceALostOverwrite) {
-  const TestWrite overwrite{.previous = last, .seed = 9, .range = write.range, .commit_sequence = 3};
+  const TestWrite overwrite{
+      .previous = last, .seed = 9, .range = write.range, .commit_sequence = Sequence(3)};
   first_host.replicate_record({1, 2}, overwrite);
   for (const size_t index : {1, 2}) {
     ASSERT_GT(storage.get_node(index).get_disk().corrupt_pattern(
@@ -83,9 +84,9 @@ using ForkedSalvageTest = StorageTest;
 
 // Server 0 has the only intact copy of a record before the fork, and another record with the next sequence.
 TEST_F(ForkedSalvageTest, MembersCopyOnlyVersionsOfTheSharedHistory) {
-  const TestWrite shared{.seed = 7, .range = {kMiB, kBlockSize}, .commit_sequence = 1};
-  const TestWrite lost{shared.get_position(), 3, 8, {2 * kMiB, kBlockSize}, 2};
-  const TestWrite flushed{shared.get_position(), 6, 9, lost.range, 2};
+  const TestWrite shared{.seed = 7, .range = {kMiB, kBlockSize}, .commit_sequence = Sequence(1)};
+  const TestWrite lost{shared.get_position(), Epoch(3), 8, {2 * kMiB, kBlockSize}, Sequence(2)};
+  const TestWrite flushed{shared.get_position(), Epoch(6), 9, lost.range, Sequence(2)};
   first_host.replicate_record({0, 1, 2}, shared);
   first_host.replicate_record({0}, lost);
   second_host.replicate_record({1, 2}, flushed);
@@ -98,12 +99,12 @@ TEST_F(ForkedSalvageTest, MembersCopyOnlyVersionsOfTheSharedHistory) {
           0U);
     }
   }
-  ASSERT_OK(
-      admin.run(repair::replace_member(pool, log, storage.get_server(0).server_id(), storage.get_server(3),
-                                       [this](wire::Membership next) -> Task<Result<>> {
-                                         *log.mutable_membership() = std::move(next);
-                                         co_return {};
-                                       })));
+  ASSERT_OK(admin.run(repair::replace_member(pool, log, ServerId(storage.get_server(0).server_id()),
+                                             storage.get_server(3),
+                                             [this](wire::Membership next) -> Task<Result<>> {
+                                               *log.mutable_membership() = std::move(next);
+                                               co_return {};
+                                             })));
   first_host.log = log;
   for (const size_t index : {0, 1, 2, 3}) {
     restart_server(index);

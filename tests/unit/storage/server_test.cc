@@ -121,7 +121,9 @@ class RestoredBootRecordTest : public testing::Test {
  protected:
   ~RestoredBootRecordTest() override { std::filesystem::remove(path); }
 
-  uint64_t read_start_id() const { return open_shared_boot_record(server_id, 0).value()->start_id; }
+  uint64_t read_start_id() const {
+    return open_shared_boot_record(ServerId(server_id), 0).value()->start_id.load();
+  }
   void write_file(const std::string& contents) const { std::ofstream(path, std::ios::binary) << contents; }
 
   const uint64_t server_id = std::random_device()();
@@ -129,7 +131,7 @@ class RestoredBootRecordTest : public testing::Test {
 };
 
 TEST_F(RestoredBootRecordTest, CopyOfTheFileVouchesForNothing) {
-  open_shared_boot_record(server_id, 0).value()->start_id = 7;
+  open_shared_boot_record(ServerId(server_id), 0).value()->start_id = StartId(7);
   ASSERT_EQ(read_start_id(), 7U);
   std::ostringstream backup;
   backup << std::ifstream(path, std::ios::binary).rdbuf();
@@ -142,7 +144,7 @@ TEST_F(RestoredBootRecordTest, CopyOfTheFileVouchesForNothing) {
 
 // That version has 512 bytes of clock readings before the ctime.
 TEST_F(RestoredBootRecordTest, RecordHasTheLayoutOfTheSecondRelease) {
-  open_shared_boot_record(server_id, 0).value()->start_id = 7;
+  open_shared_boot_record(ServerId(server_id), 0).value()->start_id = StartId(7);
   std::array<int64_t, 67> fields{};
   ASSERT_EQ(std::filesystem::file_size(path), sizeof(fields));
   std::ifstream(path, std::ios::binary).read(reinterpret_cast<char*>(fields.data()), sizeof(fields));
