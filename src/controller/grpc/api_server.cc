@@ -77,7 +77,6 @@ class GrpcCall : public ApiStream, public std::enable_shared_from_this<GrpcCall>
     return values.empty() ? "" : std::string(values[0].data(), values[0].size());
   }
 
-<<<<<<< released
   Result<uint64_t> get_command_id() const override {
     const auto entry = context_.client_metadata().find(api::kCommandIdKey);
     if (entry == context_.client_metadata().end()) {
@@ -91,8 +90,6 @@ class GrpcCall : public ApiStream, public std::enable_shared_from_this<GrpcCall>
     return id;
   }
 
-||||||| 3101ec1
-=======
   void set_operator_name(const std::string& name) { operator_name_ = name; }
 
   Caller get_caller() const override {
@@ -105,7 +102,6 @@ class GrpcCall : public ApiStream, public std::enable_shared_from_this<GrpcCall>
     return caller;
   }
 
->>>>>>> f59c5a9
   Task<Result<>> read_message(Message& message) override {
     CO_RETURN_IF_ERROR(
         co_await wait_for_client(start_operation([this](void* tag) { stream_.Read(&input_, tag); })));
@@ -198,13 +194,7 @@ class GrpcApiServer : public ApiServer {
     return {};
   }
 
-<<<<<<< released
-  int get_port() const override { return std::atoi(address_.substr(address_.rfind(':') + 1).c_str()); }
-||||||| 3101ec1
-  int get_port() const override { return port_; }
-=======
   const std::string& get_address() const override { return address_; }
->>>>>>> f59c5a9
 
  private:
   Task<> accept_connections(std::shared_ptr<uring::ListeningSocket> listener) {
@@ -252,7 +242,7 @@ class GrpcApiServer : public ApiServer {
       }
       RETURN_IF_ERROR(security::check_peer_identity(*peer, {Role::kOperator}));
       last_operator_certificate_ = std::move(certificate);
-      last_operator_name_ = peer.name;
+      last_operator_name_ = peer->name;
     }
     return {};
   }
@@ -275,20 +265,13 @@ class GrpcApiServer : public ApiServer {
   const bool has_tls_;
   // Avoids parsing the same certificate for every call.
   std::optional<std::string> last_operator_certificate_;
-<<<<<<< released
-  std::string address_;
-||||||| 3101ec1
-  int port_ = 0;
-=======
   std::string last_operator_name_;
   std::string address_;
->>>>>>> f59c5a9
   size_t call_count_ = 0;
   grpc::AsyncGenericService service_;
   std::unique_ptr<grpc::ServerCompletionQueue> queue_;
   std::unique_ptr<grpc::experimental::ExternalConnectionAcceptor> acceptor_;
   std::unique_ptr<grpc::Server> server_;
-  std::unique_ptr<grpc::experimental::ExternalConnectionAcceptor> acceptor_;
   std::optional<CompletionPoller> poller_;
   TaskScope tasks_;
 };

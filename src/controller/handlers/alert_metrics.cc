@@ -2,7 +2,7 @@
 
 #include "api/rollout_state.h"
 #include "controller/state/crash_backoff.h"
-#include "controller/state/vm_state.h"
+#include "controller/context/vm_state.h"
 #include "controller/term/term.h"
 
 namespace handoff::controller {
@@ -52,13 +52,7 @@ void add_host_metrics(const LeadershipTerm& term, MetricsSnapshot& metrics) {
 // The label is coarser than the state, so that an alert stays active while a VM goes from `unknown` to
 // `starting`.
 const char* find_outage_cause(const LeadershipTerm& term, const Group& group) {
-<<<<<<< released
-  switch (get_guest_state(term, group)) {
-||||||| 3101ec1
-  switch (get_vm_state(term, group)) {
-=======
-  switch (get_vm_state(term.inventory, group)) {
->>>>>>> f59c5a9
+  switch (get_guest_state(term.context, group)) {
     case v1::VM_STATE_STOPPED:
     case v1::VM_STATE_STOPPING:
       return nullptr;

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "api/commands.h"
+#include "base/common/log.h"
 #include "controller/handlers/api_stream.h"
 #include "controller/vm/command_runner.h"
 
@@ -138,6 +139,7 @@ void add_recovery_methods(ApiRouter& router);
 void add_image_methods(ApiRouter& router);
 void add_disk_methods(ApiRouter& router);
 void add_vm_methods(ApiRouter& router);
+void add_domain_methods(ApiRouter& router);
 void add_migration_methods(ApiRouter& router);
 void add_drain_methods(ApiRouter& router);
 void add_rollout_methods(ApiRouter& router);

@@ -1,11 +1,10 @@
 #include "controller/handlers/cluster_summary.h"
 
-#include "base/common/units.h"
 #include "controller/handlers/catalog_methods.h"
 #include "controller/handlers/damage_status.h"
 #include "controller/handlers/drain_metrics.h"
 #include "controller/handlers/pool_status.h"
-#include "controller/state/vm_state.h"
+#include "controller/context/vm_state.h"
 #include "controller/term/term.h"
 #include "protocol/enum_names.h"
 
@@ -53,7 +52,7 @@ void add_state_metrics(const LeadershipTerm& term, const v1::ClusterStatus& stat
   }
   std::array<uint64_t, v1::VmState_ARRAYSIZE> vm_counts{};
   for (const auto& [name, group] : term.inventory.vms) {
-    ++vm_counts.at(get_vm_state(term.inventory, *group));
+    ++vm_counts.at(get_vm_state(term.context, *group));
   }
   for (int state = v1::VmState_MIN; state <= v1::VmState_MAX; ++state) {
     metrics.add_gauge("handoff_controller_vms", "VMs by state.", vm_counts.at(state),
@@ -76,157 +75,8 @@ void add_migration_metrics(const MigrationStatistics& statistics, MetricsSnapsho
                                  "Durations of completed migrations.", statistics.completed_durations);
 }
 
-<<<<<<< released
-// Returns null if the guest runs normally. Stalled storage precedes a network fault, and QEMU cannot answer
-// while it waits for it.
-const VmCondition* find_vm_condition(const Host& host, const Group& group) {
-  const auto found = host.vm_conditions.find(group.get_id());
-  const bool is_reported =
-      found != host.vm_conditions.end() && !((found->second.condition == wire::VM_CONDITION_UNRESPONSIVE ||
-                                              found->second.condition == wire::VM_CONDITION_DISCONNECTED) &&
-                                             host.stall_reasons.contains(group.get_id()));
-  return is_reported ? &found->second : nullptr;
-}
-
-v1::VmState get_condition_state(wire::VmCondition condition) {
-  static const std::map<wire::VmCondition, v1::VmState> kStates{
-      {wire::VM_CONDITION_PANICKED, v1::VM_STATE_PANICKED},
-      {wire::VM_CONDITION_IO_ERROR, v1::VM_STATE_IO_ERROR},
-      {wire::VM_CONDITION_INTERNAL_ERROR, v1::VM_STATE_INTERNAL_ERROR},
-      {wire::VM_CONDITION_SUSPENDED, v1::VM_STATE_SUSPENDED},
-      {wire::VM_CONDITION_PAUSED, v1::VM_STATE_PAUSED},
-      {wire::VM_CONDITION_UNRESPONSIVE, v1::VM_STATE_UNRESPONSIVE},
-      {wire::VM_CONDITION_DISCONNECTED, v1::VM_STATE_DISCONNECTED}};
-  return kStates.contains(condition) ? kStates.at(condition) : v1::VM_STATE_UNKNOWN;
-}
-
-// A migration's destination runs the guest before it is recorded as the owner. Precondition: the record of
-// `group` has an owner.
-const Host& get_guest_host(const LeadershipTerm& term, const Group& group) {
-  if (group.migration) {
-    const auto destination = term.inventory.find_host(group.migration->destination_host());
-    if (destination && (*destination)->state != v1::NODE_STATE_DOWN &&
-        (*destination)->running_group_ids.contains(group.get_id())) {
-      return **destination;
-    }
-  }
-  return *term.inventory.hosts.at(group.record.owner().host());
-}
-
-// The end of a daemon's process looks the same whether it restarts or its machine powers off.
-bool is_silent_after_stop(const LeadershipTerm& term, const Host& host) {
-  return host.record.is_restarting() && !host.is_timed_out &&
-         get_time() > host.reports.get_last_report_time() + term.context.options.node_timeout;
-}
-
-||||||| 3101ec1
-// Returns null if the guest runs normally. QEMU cannot answer while it waits for stalled storage.
-const VmCondition* find_vm_condition(const Host& host, const Group& group) {
-  const auto found = host.vm_conditions.find(group.get_id());
-  const bool is_reported =
-      found != host.vm_conditions.end() && !(found->second.condition == wire::VM_CONDITION_UNRESPONSIVE &&
-                                             host.stall_reasons.contains(group.get_id()));
-  return is_reported ? &found->second : nullptr;
-}
-
-v1::VmState get_condition_state(wire::VmCondition condition) {
-  static const std::map<wire::VmCondition, v1::VmState> kStates{
-      {wire::VM_CONDITION_PANICKED, v1::VM_STATE_PANICKED},
-      {wire::VM_CONDITION_IO_ERROR, v1::VM_STATE_IO_ERROR},
-      {wire::VM_CONDITION_INTERNAL_ERROR, v1::VM_STATE_INTERNAL_ERROR},
-      {wire::VM_CONDITION_SUSPENDED, v1::VM_STATE_SUSPENDED},
-      {wire::VM_CONDITION_PAUSED, v1::VM_STATE_PAUSED},
-      {wire::VM_CONDITION_UNRESPONSIVE, v1::VM_STATE_UNRESPONSIVE}};
-  return kStates.contains(condition) ? kStates.at(condition) : v1::VM_STATE_UNKNOWN;
-}
-
-=======
->>>>>>> f59c5a9
 }  // namespace
 
-<<<<<<< released
-v1::VmState get_vm_state(const LeadershipTerm& term, const Group& group) {
-  return group.migration ? v1::VM_STATE_MIGRATING : get_guest_state(term, group);
-}
-
-v1::VmState get_guest_state(const LeadershipTerm& term, const Group& group) {
-  if (!group.record.should_run()) {
-    return is_attached(group.record) ? v1::VM_STATE_STOPPING : v1::VM_STATE_STOPPED;
-  }
-  if (!group.record.has_owner() || !group.record.opening_host().empty()) {
-    return v1::VM_STATE_STARTING;
-  }
-  const Host& host = get_guest_host(term, group);
-  if (host.state == v1::NODE_STATE_DOWN || is_silent_after_stop(term, host)) {
-    return v1::VM_STATE_UNKNOWN;
-  }
-  // A migration's source ends its copy before the destination is recorded as the owner.
-  if (!group.migration && has_guest_ended(host, group)) {
-    return v1::VM_STATE_STARTING;
-  }
-  if (const VmCondition* condition = find_vm_condition(host, group)) {
-    return get_condition_state(condition->condition);
-  }
-  return host.stall_reasons.contains(group.get_id()) ? v1::VM_STATE_STALLED : v1::VM_STATE_RUNNING;
-}
-
-std::string get_vm_reason(const LeadershipTerm& term, const Group& group) {
-  const auto host = term.inventory.find_host(group.record.owner().host()).value_or(nullptr);
-  if (const VmCondition* condition =
-          host && host->is_reporting() ? find_vm_condition(*host, group) : nullptr) {
-    return condition->reason;
-  }
-  if (host && host->is_reporting() && host->stall_reasons.contains(group.get_id())) {
-    return host->stall_reasons.at(group.get_id());
-  }
-  if (host && host->is_reporting() && group.reason.empty() && has_guest_ended(*host, group)) {
-    return fmt::format("the guest has ended, and host {} still has its disks", host->get_name());
-  }
-  if (host && is_silent_after_stop(term, *host) && group.reason.empty() && group.record.should_run()) {
-    return fmt::format(
-        "the daemon of host {} has stopped, and the guest may have ended with its machine; "
-        "the VM restarts elsewhere unless the daemon returns within {} of its last report or of a later "
-        "failover",
-        host->get_name(), format_duration(term.context.options.host_restart_timeout));
-  }
-  return group.reason.empty() && group.record.should_run() ? describe_crashes(group) : group.reason;
-}
-
-||||||| 3101ec1
-v1::VmState get_vm_state(const LeadershipTerm& term, const Group& group) {
-  if (group.migration) {
-    return v1::VM_STATE_MIGRATING;
-  }
-  if (!group.record.should_run()) {
-    return is_attached(group.record) ? v1::VM_STATE_STOPPING : v1::VM_STATE_STOPPED;
-  }
-  if (!group.record.has_owner() || !group.record.opening_host().empty()) {
-    return v1::VM_STATE_STARTING;
-  }
-  const Host& host = *term.inventory.hosts.at(group.record.owner().host());
-  if (host.state == v1::NODE_STATE_DOWN) {
-    return v1::VM_STATE_UNKNOWN;
-  }
-  if (const VmCondition* condition = find_vm_condition(host, group)) {
-    return get_condition_state(condition->condition);
-  }
-  return host.stall_reasons.contains(group.get_id()) ? v1::VM_STATE_STALLED : v1::VM_STATE_RUNNING;
-}
-
-std::string get_vm_reason(const LeadershipTerm& term, const Group& group) {
-  const auto host = term.inventory.find_host(group.record.owner().host()).value_or(nullptr);
-  if (const VmCondition* condition =
-          host && host->is_reporting() ? find_vm_condition(*host, group) : nullptr) {
-    return condition->reason;
-  }
-  if (host && host->is_reporting() && host->stall_reasons.contains(group.get_id())) {
-    return host->stall_reasons.at(group.get_id());
-  }
-  return group.reason.empty() && group.record.should_run() ? describe_crashes(group) : group.reason;
-}
-
-=======
->>>>>>> f59c5a9
 v1::ClusterStatus summarize_cluster(const LeadershipTerm& term) {
   const Inventory& inventory = term.inventory;
   v1::ClusterStatus status;

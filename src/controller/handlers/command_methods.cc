@@ -10,7 +10,8 @@ Task<Result<v1::Command>> get_command(LeadershipTerm& term, const v1::OperationR
 Result<v1::CommandList> list_commands(LeadershipTerm& term, const v1::ListCommandsRequest& request) {
   ASSIGN_OR_RETURN(const uint64_t last_id, parse_page_token(request.page_token()));
   v1::CommandList list;
-  fill_page(term.inventory.commands, last_id, list, [&](const stored::Command& record) -> v1::Command* {
+  fill_page(term.inventory.commands, last_id, list, [&](const Command& entry) -> v1::Command* {
+    const stored::Command& record = entry.record;
     if (request.only_pending() && record.status().state() != v1::COMMAND_STATE_PENDING) {
       return nullptr;
     }

@@ -19,7 +19,7 @@ struct Evidence {
   // The latest creation time in the labels of unrecorded logs, by kind and name.
   std::map<std::pair<std::string, std::string>, int64_t> create_times_ns;
   // The host that owns each group, by group ID.
-  std::map<uint64_t, std::string> owner_names;
+  std::map<GroupId, std::string> owner_names;
 };
 
 Task<Evidence> collect_evidence(LeadershipTerm& term) {
@@ -44,7 +44,7 @@ Task<Evidence> collect_evidence(LeadershipTerm& term) {
     }
     for (const wire::GroupStatus& group : (*status)->groups()) {
       if (group.state() != wire::GROUP_STATE_INCOMING) {
-        evidence.owner_names[group.group_id()] = (*status)->name();
+        evidence.owner_names[GroupId(group.group_id())] = (*status)->name();
       }
     }
   }
@@ -75,7 +75,7 @@ Task<Result<>> check_vm_state_is_current(LeadershipTerm& term, const Group& grou
   if (is_running || !group.record.should_run() || !has_ownership_log(term.inventory, group.record)) {
     co_return {};
   }
-  CO_ASSIGN_OR_RETURN(const auto replies, co_await term.logs.probe_log(group.record.ownership_log_id()));
+  CO_ASSIGN_OR_RETURN(const auto replies, co_await term.logs.probe_log(LogId(group.record.ownership_log_id())));
   if (repair::ends_with_detachment(replies)) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "vm {} is recorded as running, but its host has stopped it; --force starts it",
@@ -103,9 +103,9 @@ Task<bool> apply_tombstones(LeadershipTerm& term, Group& group) {
   bool has_deleted_disk = false;
   for (const std::string& name : group.record.disks()) {
     has_deleted_disk |=
-        co_await has_tombstone(term.context, inventory.disks.at(name).record.volume().log_ids(0));
+        co_await has_tombstone(term.context, LogId(inventory.disks.at(name).record.volume().log_ids(0)));
   }
-  const uint64_t ownership_log_id = group.record.ownership_log_id();
+  const LogId ownership_log_id{group.record.ownership_log_id()};
   if (!has_deleted_disk &&
       (ownership_log_id == 0 || !co_await has_tombstone(term.context, ownership_log_id))) {
     co_return false;
@@ -117,15 +117,14 @@ Task<bool> apply_tombstones(LeadershipTerm& term, Group& group) {
     term.groups.split_group(group);
     for (const std::string& name : disk_names) {
       Group& standalone = *inventory.groups.at(inventory.disks.at(name).group_id);
-      standalone.record.set_needs_confirmation(true);
-      inventory.save_group(standalone);
+      inventory.edit_record(standalone)->set_needs_confirmation(true);
     }
   } else if (has_deleted_disk) {
     erase_disk(term, group);
   } else {
-    record_detachment(group.record);
-    group.record.clear_incoming();
-    inventory.save_group(group);
+    const auto record = inventory.edit_record(group);
+    record_detachment(*record);
+    record->clear_incoming();
   }
   co_return group.is_erased;
 }
@@ -149,18 +148,17 @@ Task<Result<bool>> confirm_group(LeadershipTerm& term, std::shared_ptr<Group> gr
   if (!is_forced) {
     CO_RETURN_IF_ERROR(co_await check_group_is_current(term, *group, evidence));
   }
-  group->record.clear_needs_confirmation();
   if (const auto owner = evidence.owner_names.find(group->get_id()); owner != evidence.owner_names.end()) {
     group->conflicting_hosts.insert(owner->second);
   }
-  term.inventory.save_group(*group);
+  term.inventory.edit_record(*group)->clear_needs_confirmation();
   term.reconciler.request_reconciliation(group->get_id());
   co_return true;
 }
 
 Task<Result<bool>> confirm_image(LeadershipTerm& term, stored::Image record, const Evidence& evidence,
                                  bool is_forced) {
-  const bool is_deleted = co_await has_tombstone(term.context, record.volume().log_ids(0));
+  const bool is_deleted = co_await has_tombstone(term.context, LogId(record.volume().log_ids(0)));
   const auto entry = term.inventory.images.find(record.name());
   if (entry == term.inventory.images.end() || entry->second.record.volume().id() != record.volume().id()) {
     co_return false;
@@ -178,8 +176,7 @@ Task<Result<bool>> confirm_image(LeadershipTerm& term, stored::Image record, con
   if (!is_forced) {
     CO_RETURN_IF_ERROR(check_name_is_current(evidence, "image", record.name(), record.create_time_ns()));
   }
-  image.record.clear_needs_confirmation();
-  term.inventory.save_record(image.record);
+  term.inventory.edit_record(image)->clear_needs_confirmation();
   co_return true;
 }
 
@@ -213,7 +210,7 @@ Task<Result<v1::RecordConfirmation>> confirm_records(LeadershipTerm& term,
       !inventory.images.contains(name)) {
     co_return make_error(ErrorCode::kNotFound, "no vm, disk or image has the name {}", quote_text(name));
   }
-  std::vector<uint64_t> group_ids;
+  std::vector<GroupId> group_ids;
   for (const auto& [group_id, group] : inventory.groups) {
     if (group->record.needs_confirmation() &&
         (request.all() || group->get_name() == name || contains_value(group->record.disks(), name))) {
@@ -231,7 +228,7 @@ Task<Result<v1::RecordConfirmation>> confirm_records(LeadershipTerm& term,
     co_return confirmation;
   }
   const Evidence evidence = co_await collect_evidence(term);
-  co_await run_for_each(std::move(group_ids), kMaxConcurrentCheckCount, [&](uint64_t group_id) -> Task<> {
+  co_await run_for_each(std::move(group_ids), kMaxConcurrentCheckCount, [&](GroupId group_id) -> Task<> {
     if (const auto group = inventory.find_group(group_id)) {
       const Result<bool> outcome = co_await confirm_group(term, *group, evidence, request.force());
       add_outcome(confirmation, (*group)->get_kind(), (*group)->get_name(), outcome);

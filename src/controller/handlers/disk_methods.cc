@@ -43,7 +43,7 @@ v1::Disk describe_disk(const Inventory& inventory, const Disk& disk) {
 
 Result<> validate_disk_size(uint64_t size) {
   if (size == 0 || size % kSectorSize != 0 || size > kMaxDiskSize) {
-    return make_error(ErrorCode::kInvalidArgument,
+    return make_error(size > kMaxDiskSize ? ErrorCode::kLimitExceeded : ErrorCode::kInvalidArgument,
                       "the size of a disk must be a positive multiple of {}, up to {}: size={}", kSectorSize,
                       format_size(kMaxDiskSize), size);
   }
@@ -61,21 +61,7 @@ Result<uint64_t> validate_new_disk(Inventory& inventory, const v1::CreateDiskReq
     base_size = image->record.volume().size();
   }
   const uint64_t size = request.size() == 0 ? base_size : request.size();
-<<<<<<< released
-  if (size == 0 || size % kSectorSize != 0 || size > kMaxDiskSize) {
-    return make_error(size > kMaxDiskSize ? ErrorCode::kLimitExceeded : ErrorCode::kInvalidArgument,
-                      "the size of a disk must be a positive multiple of {}, up to {}: size={}", kSectorSize,
-                      format_size(kMaxDiskSize), size);
-  }
-||||||| 3101ec1
-  if (size == 0 || size % kSectorSize != 0 || size > kMaxDiskSize) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the size of a disk must be a positive multiple of {}, up to {}: size={}", kSectorSize,
-                      format_size(kMaxDiskSize), size);
-  }
-=======
   RETURN_IF_ERROR(validate_disk_size(size));
->>>>>>> f59c5a9
   if (size < base_size) {
     return make_error(ErrorCode::kInvalidArgument,
                       "disk {} would be smaller than its base image {}: size={} base_size={}", request.name(),
@@ -84,34 +70,9 @@ Result<uint64_t> validate_new_disk(Inventory& inventory, const v1::CreateDiskReq
   return size;
 }
 
-<<<<<<< released
 Result<> add_disk_records(LeadershipTerm& term, const v1::CreateDiskRequest& request,
                           CommandAttempt& attempt) {
   ASSIGN_OR_RETURN(const uint64_t size, validate_new_disk(term.inventory, request));
-||||||| 3101ec1
-void erase_disk(LeadershipTerm& term, Group& group) {
-  const auto batch = term.inventory.begin_batch();
-  term.logs.delete_log(group.record.ownership_log_id());
-  term.logs.delete_volume(term.inventory.disks.at(group.get_name()).record.volume());
-  term.inventory.erase_disk(group.get_name());
-  term.inventory.erase_group(group);
-}
-
-Task<Result<v1::Disk>> create_disk_and_logs(LeadershipTerm& term, const v1::CreateDiskRequest& request) {
-  CO_ASSIGN_OR_RETURN(const uint64_t size, validate_new_disk(term.inventory, request));
-=======
-void erase_disk(LeadershipTerm& term, Group& group) {
-  const auto batch = term.inventory.begin_batch();
-  term.logs.delete_log(LogId(group.record.ownership_log_id()));
-  term.logs.delete_reserved_logs(term.inventory.disks.at(group.get_name()));
-  term.logs.delete_volume(term.inventory.disks.at(group.get_name()).record.volume());
-  term.inventory.erase_disk(group.get_name());
-  term.inventory.erase_group(group);
-}
-
-Task<Result<v1::Disk>> create_disk_and_logs(LeadershipTerm& term, const v1::CreateDiskRequest& request) {
-  CO_ASSIGN_OR_RETURN(const uint64_t size, validate_new_disk(term.inventory, request));
->>>>>>> f59c5a9
   stored::Disk record;
   record.set_name(request.name());
   record.set_base_image(request.base_image());
@@ -135,8 +96,8 @@ Task<Result<v1::Disk>> create_disk_and_logs(LeadershipTerm& term, const v1::Crea
   CO_ASSIGN_OR_RETURN(
       const GroupLock group,
       co_await lock_for_command(term, attempt, term.inventory.find_disk_group(request.name())));
-  const auto log_ids = term.inventory.disks.at(request.name()).record.volume().log_ids();
-  if (const Result<> creation = co_await term.logs.create_logs({log_ids.begin(), log_ids.end()}); !creation) {
+  const auto log_ids = decode_ids<LogId>(term.inventory.disks.at(request.name()).record.volume().log_ids());
+  if (const Result<> creation = co_await term.logs.create_logs(log_ids); !creation) {
     erase_disk(term, *group);
     co_return Failure(creation.error());
   }
@@ -167,32 +128,42 @@ Result<v1::Disk> get_disk(LeadershipTerm& term, const v1::NameRequest& request) 
   return description;
 }
 
-<<<<<<< released
+// The attempts after the first leave the application of the size to the DiskResizer.
+Result<v1::Disk> check_resize_has_ended(const LeadershipTerm& term, const std::string& name,
+                                        const CommandAttempt& attempt) {
+  const Disk* const disk = term.inventory.find_disk(name).value_or(nullptr);
+  if (disk == nullptr || disk->record.volume().id() != attempt.get_claim().volume_id()) {
+    return make_error(ErrorCode::kNotFound, "disk {} was deleted during its resize", name);
+  }
+  if (disk->record.is_resizing()) {
+    const std::string& reason = attempt.get_record().status().reason();
+    return make_error(ErrorCode::kPending, "{}", reason.empty() ? "the new size is not applied yet" : reason);
+  }
+  return describe_disk(term.inventory, *disk);
+}
+
+Task<Result<v1::Disk>> resize_disk(LeadershipTerm& term, const v1::ResizeDiskRequest& request,
+                                   CommandAttempt& attempt) {
+  if (attempt.is_continuation()) {
+    co_return check_resize_has_ended(term, request.name(), attempt);
+  }
+  CO_RETURN_IF_ERROR(validate_disk_size(request.size()));
+  CO_ASSIGN_OR_RETURN(const GroupLock group,
+                      co_await term.groups.lock_group(term.inventory.find_disk_group(request.name()), kLockTimeout));
+  if (!contains_value(group->record.disks(), request.name())) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "a concurrent command removed disk {} from vm {}",
+                         request.name(), group->get_name());
+  }
+  CO_RETURN_IF_ERROR(attempt.check_unclaimed(*group, [](const std::string& scope) { return scope != kPowerButtonScope; }));
+  CO_RETURN_IF_ERROR(co_await term.resizer.resize_disk(*group, request.name(), request.size(), attempt));
+  co_return describe_disk(term.inventory, term.inventory.disks.at(request.name()));
+}
+
 Task<Result<wire::Empty>> delete_disk(LeadershipTerm& term, const v1::NameRequest& request,
                                       CommandAttempt& attempt) {
   CO_ASSIGN_OR_RETURN(const GroupLock group,
                       co_await lock_standalone_disk(term, request.name(), kShortLockTimeout));
   CO_RETURN_IF_ERROR(co_await check_disk_is_detached(term, attempt, *group));
-||||||| 3101ec1
-Task<Result<wire::Empty>> delete_disk(LeadershipTerm& term, const v1::NameRequest& request) {
-  CO_ASSIGN_OR_RETURN(const GroupLock group, co_await lock_standalone_disk(term, request.name()));
-  CO_RETURN_IF_ERROR(co_await check_disk_is_detached(term, *group));
-=======
-Task<Result<v1::Disk>> resize_disk(LeadershipTerm& term, const v1::ResizeDiskRequest& request) {
-  CO_RETURN_IF_ERROR(validate_disk_size(request.size()));
-  CO_RETURN_IF_ERROR(co_await term.log_adopter.refresh_disk_size(request.name()));
-  CO_ASSIGN_OR_RETURN(const GroupLock group,
-                      co_await term.groups.lock_group(term.inventory.find_disk_group(request.name())));
-  CO_RETURN_IF_ERROR(co_await term.resizer.resize_disk(*group, request.name(), request.size()));
-  co_return describe_disk(term.inventory, term.inventory.disks.at(request.name()));
-}
-
-Task<Result<wire::Empty>> delete_disk(LeadershipTerm& term, const v1::NameRequest& request) {
-  // It finds the logs that a resize has added. A disk whose first log is lost can still be deleted.
-  std::ignore = co_await term.log_adopter.refresh_disk_size(request.name());
-  CO_ASSIGN_OR_RETURN(const GroupLock group, co_await lock_standalone_disk(term, request.name()));
-  CO_RETURN_IF_ERROR(co_await check_disk_is_detached(term, *group));
->>>>>>> f59c5a9
   erase_disk(term, *group);
   co_return wire::Empty();
 }
@@ -234,10 +205,10 @@ Task<Result<v1::Attachment>> find_or_open_export(LeadershipTerm& term, Group& gr
   if (is_owner_responsive && is_owner() && !is_incoming) {
     claim_group();
     CO_RETURN_IF_ERROR(co_await term.groups.confirm_owner(group));
-    co_return describe_export(record.owner(), 0, record.epoch());
+    co_return describe_export(record.owner(), 0, Epoch(record.epoch()));
   }
   if (is_incoming) {
-    CO_RETURN_IF_ERROR(attempt.check_unclaimed(group, kOwnershipScope));
+    CO_RETURN_IF_ERROR(attempt.check_scope_is_unclaimed(group, kOwnershipScope));
   }
   CO_ASSIGN_OR_RETURN(const wire::OpenMode mode, co_await select_attach_mode(term, group, request));
   claim_group();
@@ -249,8 +220,9 @@ Task<Result<v1::Attachment>> find_or_open_export(LeadershipTerm& term, Group& gr
 Task<Result<v1::Attachment>> attach_disk(LeadershipTerm& term, const v1::AttachDiskRequest& request,
                                          CommandAttempt& attempt) {
   CO_RETURN_IF_ERROR(check_limit("mode", request.mode(), v1::AttachMode_MAX));
-  CO_ASSIGN_OR_RETURN(const auto host,
-                      attempt.reject_unless_continuation(term.inventory.find_host(request.host())));
+  if (!attempt.is_continuation()) {
+    CO_RETURN_IF_ERROR(term.inventory.find_host(request.host()));
+  }
   CO_ASSIGN_OR_RETURN(
       const GroupLock group,
       co_await lock_for_command(term, attempt, find_standalone_disk(term, request.name()), kLockTimeout));
@@ -271,13 +243,19 @@ Task<Result<v1::Attachment>> attach_disk(LeadershipTerm& term, const v1::AttachD
                          "host {} did not acquire disk {}, and no longer can: host {} owns it at epoch {}",
                          request.host(), request.name(), record.owner().host(), record.epoch());
   }
+  const bool is_incoming = request.mode() == v1::ATTACH_MODE_INCOMING;
+  const Result<std::shared_ptr<Host>> found = term.inventory.find_host(request.host());
+  if (!found && attempt.is_continuation()) {
+    CO_RETURN_IF_ERROR(attempt.reject_unless_continuation(
+        co_await term.groups.withdraw_open_of_deleted_host(*group, request.host(), is_incoming)));
+  }
+  CO_ASSIGN_OR_RETURN(const auto host, found);
   Result<v1::Attachment> attachment = attempt.reject_unless_continuation(
       co_await find_or_open_export(term, *group, request, attempt, owner_status.has_value()));
   if (attachment || attachment.error().code != ErrorCode::kPending) {
     co_return attachment;
   }
   // A cordon does not end by itself, and a takeover would end a healthy owner whenever its own host returns.
-  const bool is_incoming = request.mode() == v1::ATTACH_MODE_INCOMING;
   const bool should_withdraw = host->record.is_cordoned() || (record.has_owner() && !is_incoming &&
                                                               (host->is_timed_out || host->is_reporting()));
   if (const Result<> usable = check_destination(*host, get_boot_demand(*group));
@@ -335,11 +313,26 @@ Task<Result<>> end_ownership(LeadershipTerm& term, Group& group, const v1::Detac
   co_return make_pending_error(result.error());
 }
 
+// The close also withdraws an unanswered open, so it waits for a host that is down until that is deleted.
+Task<Result<>> close_incoming_export(LeadershipTerm& term, Group& group, std::string host_name) {
+  auto close = term.inventory.hosts.contains(host_name)
+                   ? term.groups.close_on_host(group, host_name)
+                   : term.groups.withdraw_open_of_deleted_host(group, host_name, /*is_incoming=*/true);
+  if (const Result<> closed = co_await close; !closed) {
+    co_return make_pending_error(closed.error());
+  }
+  co_return {};
+}
+
 Task<Result<v1::Disk>> detach_disk(LeadershipTerm& term, const v1::DetachDiskRequest& request,
                                    CommandAttempt& attempt) {
   CO_RETURN_IF_ERROR(attempt.reject_unless_continuation(check_host_filter(term, request)));
   CO_ASSIGN_OR_RETURN(const GroupLock group,
                       co_await lock_for_command(term, attempt, find_standalone_disk(term, request.name())));
+  if (group->migration) {
+    // The cancellation is an effect, so no later error is a rejection.
+    attempt.claim_transfer(*group);
+  }
   if (const Result<> ended = co_await term.migrations.end_migration(*group, "the disk is being detached");
       !ended) {
     co_return make_pending_error(ended.error());
@@ -367,13 +360,16 @@ Task<Result<v1::Disk>> detach_disk(LeadershipTerm& term, const v1::DetachDiskReq
     CO_RETURN_IF_ERROR(co_await end_ownership(term, *group, request, attempt));
   } else if (!attempt.is_continuation() && record.has_unanswered_open()) {
     // The host may be the one that is about to acquire the disk.
-    CO_RETURN_IF_ERROR(attempt.check_unclaimed(*group, kOwnershipScope));
+    CO_RETURN_IF_ERROR(attempt.check_scope_is_unclaimed(*group, kOwnershipScope));
   }
+  std::set<std::string> incoming_hosts(record.unanswered_incoming_hosts().begin(),
+                                       record.unanswered_incoming_hosts().end());
   for (const stored::Export& incoming : record.incoming()) {
-    if (is_selected(incoming.host())) {
-      if (const Result<> closed = co_await term.groups.close_on_host(*group, incoming.host()); !closed) {
-        co_return make_pending_error(closed.error());
-      }
+    incoming_hosts.insert(incoming.host());
+  }
+  for (const std::string& host_name : incoming_hosts) {
+    if (is_selected(host_name)) {
+      CO_RETURN_IF_ERROR(co_await close_incoming_export(term, *group, host_name));
     }
   }
   co_return describe_disk(term.inventory, term.inventory.disks.at(request.name()));

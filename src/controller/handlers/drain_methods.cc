@@ -65,9 +65,9 @@ Task<Result<v1::DrainRequest>> prepare_request(LeadershipTerm& term, const v1::D
 }
 
 Task<Result<v1::Drain>> start_drain(LeadershipTerm& term, const v1::DrainRequest& request,
-                                    const Caller& caller) {
+                                    CommandAttempt& attempt) {
   CO_ASSIGN_OR_RETURN(const v1::DrainRequest resolved, co_await prepare_request(term, request));
-  CO_ASSIGN_OR_RETURN(const auto drain, term.drains.start_drain(resolved, caller.format_name()));
+  CO_ASSIGN_OR_RETURN(const auto drain, term.drains.start_drain(resolved, attempt.get_record().requested_by()));
   co_return term.drains.describe_drain(*drain);
 }
 
@@ -92,9 +92,9 @@ Task<Result<v1::Drain>> get_drain(LeadershipTerm& term, const v1::OperationReque
 }
 
 Task<Result<v1::Drain>> cancel_drain(LeadershipTerm& term, const v1::OperationRequest& request,
-                                     const Caller& caller) {
+                                     CommandAttempt& attempt) {
   CO_ASSIGN_OR_RETURN(const auto drain, term.inventory.find_drain(DrainId(request.id())));
-  term.drains.stop_drain(*drain, v1::DRAIN_STATE_CANCELLED, caller.format_name());
+  term.drains.stop_drain(*drain, v1::DRAIN_STATE_CANCELLED, attempt.get_record().requested_by());
   co_return co_await get_drain(term, request);
 }
 

@@ -4,9 +4,9 @@
 
 #include "base/common/names.h"
 #include "controller/state/confirmation.h"
+
 namespace handoff::controller {
 
-<<<<<<< released
 Result<uint64_t> parse_page_token(const std::string& token) {
   uint64_t last_id = 0;
   if (std::from_chars(token.data(), token.data() + token.size(), last_id).ptr !=
@@ -17,20 +17,6 @@ Result<uint64_t> parse_page_token(const std::string& token) {
 }
 
 Result<> check_limit(std::string_view field, uint64_t value, uint64_t max_value, ErrorCode code) {
-||||||| 3101ec1
-Result<> check_limit(std::string_view field, uint64_t value, uint64_t max_value) {
-=======
-Result<uint64_t> parse_page_token(const std::string& token) {
-  uint64_t last_id = 0;
-  if (std::from_chars(token.data(), token.data() + token.size(), last_id).ptr !=
-      token.data() + token.size()) {
-    return make_error(ErrorCode::kInvalidArgument, "invalid page_token {}", quote_text(token));
-  }
-  return last_id;
-}
-
-Result<> check_limit(std::string_view field, uint64_t value, uint64_t max_value) {
->>>>>>> f59c5a9
   if (value > max_value) {
     return make_error(code, "{}={} exceeds the limit of {}", field, value, max_value);
   }
@@ -48,7 +34,7 @@ std::string describe_log(const Inventory& inventory, const stored::Log& log) {
   if (log.is_catalog()) {
     return fmt::format("log {} of the catalog", log.id());
   }
-  if (const auto group = inventory.find_group(log.group_id())) {
+  if (const auto group = inventory.find_group(GroupId(log.group_id()))) {
     return fmt::format("ownership log {} of {} {}", log.id(), (*group)->get_kind(), (*group)->get_name());
   }
   return fmt::format("log {} of {}", log.id(),
@@ -57,7 +43,8 @@ std::string describe_log(const Inventory& inventory, const stored::Log& log) {
 
 void erase_disk(LeadershipTerm& term, Group& group) {
   const auto batch = term.inventory.begin_batch();
-  term.logs.delete_log(group.record.ownership_log_id());
+  term.logs.delete_log(LogId(group.record.ownership_log_id()));
+  term.logs.delete_reserved_logs(term.inventory.disks.at(group.get_name()));
   term.logs.delete_volume(term.inventory.disks.at(group.get_name()).record.volume());
   term.inventory.erase_disk(group.get_name());
   term.inventory.erase_group(group);
@@ -78,7 +65,7 @@ Task<Result<GroupLock>> lock_for_command(LeadershipTerm& term, const CommandAtte
                                          Result<std::shared_ptr<Group>> named,
                                          std::optional<Duration> timeout) {
   const auto group =
-      attempt.is_continuation() ? term.inventory.find_group(attempt.get_claim().group_id()) : named;
+      attempt.is_continuation() ? term.inventory.find_group(GroupId(attempt.get_claim().group_id())) : named;
   CO_RETURN_IF_ERROR(group);
   auto acquisition =
       timeout ? term.groups.lock_group(group, timeout) : term.groups.lock_migrating_group(group);
@@ -103,6 +90,10 @@ Task<Result<GroupLock>> lock_standalone_disk(LeadershipTerm& term, std::string d
 
 Task<Result<>> check_disk_is_detached(LeadershipTerm& term, const CommandAttempt& attempt, Group& group) {
   CO_RETURN_IF_ERROR(attempt.check_unclaimed(group));
+  co_return co_await check_disk_is_detached(term, group);
+}
+
+Task<Result<>> check_disk_is_detached(LeadershipTerm& term, Group& group) {
   co_await term.groups.refresh_group(group);
   if (!group.hosts.empty()) {
     co_return make_error(ErrorCode::kFailedPrecondition, "disk {} is attached to host {}; detach it first",

@@ -73,7 +73,9 @@ Result<std::shared_ptr<Group>> find_standalone_disk(LeadershipTerm& term, const 
 Task<Result<GroupLock>> lock_standalone_disk(LeadershipTerm& term, std::string disk_name,
                                              Duration timeout = kLockTimeout);
 // Fails, naming the host, if the standalone disk has an owner or an incoming export. Also fails if only
-// storage knows of an owner, or if another command is pending.
+// storage knows of an owner.
+Task<Result<>> check_disk_is_detached(LeadershipTerm& term, Group& group);
+// Also fails if another command is pending.
 Task<Result<>> check_disk_is_detached(LeadershipTerm& term, const CommandAttempt& attempt, Group& group);
 
 }  // namespace handoff::controller

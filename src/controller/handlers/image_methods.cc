@@ -40,31 +40,42 @@ Task<Result<std::string>> receive_image(LeadershipTerm& term, ApiStream& stream,
   co_return describe_image(term.inventory.images.at(header.name())).SerializeAsString();
 }
 
+// Runs the only attempt of a command that needs its client, and sends the outcome.
+template <typename Response>
+Task<Result<>> serve_stream_command(LeadershipTerm& term, ApiStream& stream, std::string method_name,
+                                    const google::protobuf::Message& request, Task<Result<std::string>> attempt) {
+  CO_ASSIGN_OR_RETURN(CommandRequest command, make_command_request(stream, method_name, request));
+  CO_ASSIGN_OR_RETURN(const std::string outcome, co_await term.commands.run_stream(std::move(command), std::move(attempt)));
+  Response response;
+  response.ParseFromString(outcome);
+  co_return co_await stream.write_message(response);
+}
+
 Task<Result<>> import_image(LeadershipTerm& term, ApiStream& stream) {
   v1::ImportImageRequest request;
   CO_RETURN_IF_ERROR(co_await stream.read_message(request));
-  CO_ASSIGN_OR_RETURN(stored::Command command, make_command_record(stream, "ImportImage", request.header()));
-  CO_ASSIGN_OR_RETURN(
-      const std::string response,
-      co_await term.commands.run_stream(std::move(command), receive_image(term, stream, request.header())));
-  v1::Image description;
-  description.ParseFromString(response);
-  co_return co_await stream.write_message(description);
+  co_return co_await serve_stream_command<v1::Image>(term, stream, "ImportImage", request.header(),
+                                                     receive_image(term, stream, request.header()));
 }
 
 // The ImageManager completes or deletes an import that a failover has interrupted.
-Task<Result<std::string>> find_imported_image(LeadershipTerm& term, CommandAttempt& attempt) {
+Result<const Image*> find_imported_image(const LeadershipTerm& term, const CommandAttempt& attempt) {
   const v1::Command& command = attempt.get_record().status();
   const auto image = term.inventory.images.find(command.name());
   if (image == term.inventory.images.end() ||
       image->second.record.create_time_ns() < command.start_time_ns()) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "a failover interrupted the import of image {}",
-                         command.name());
+    return make_error(ErrorCode::kFailedPrecondition, "a failover interrupted the import of image {}",
+                      command.name());
   }
   if (!image->second.is_complete()) {
-    co_return make_error(ErrorCode::kPending, "the controller checks whether the import has finished");
+    return make_error(ErrorCode::kPending, "the controller checks whether the import has finished");
   }
-  co_return describe_image(image->second).SerializeAsString();
+  return &image->second;
+}
+
+Task<Result<std::string>> resume_import(LeadershipTerm& term, CommandAttempt& attempt) {
+  CO_ASSIGN_OR_RETURN(const Image* const image, find_imported_image(term, attempt));
+  co_return describe_image(*image).SerializeAsString();
 }
 
 Result<v1::ImageList> list_images(LeadershipTerm& term, const v1::ListRequest& request) {
@@ -112,7 +123,7 @@ Result<std::vector<ByteRange>> decode_ranges(const v1::ExportVolumeRequest& requ
 Task<Result<wire::DiskLayout>> prepare_export(LeadershipTerm& term, const v1::ExportVolumeRequest& request) {
   wire::DiskLayout layout;
   if (request.has_volume_id()) {
-    CO_ASSIGN_OR_RETURN(StoredVolume volume, co_await find_stored_volume(term.context, request.volume_id()));
+    CO_ASSIGN_OR_RETURN(StoredVolume volume, co_await find_stored_volume(term.context, VolumeId(request.volume_id())));
     wire::VolumeLayout& overlay = *volume.layout.mutable_overlay();
     if (overlay.sealed_positions().empty()) {
       CO_ASSIGN_OR_RETURN(*overlay.mutable_sealed_positions(),
@@ -130,14 +141,7 @@ Task<Result<wire::DiskLayout>> prepare_export(LeadershipTerm& term, const v1::Ex
     *layout.mutable_overlay() = build_volume_layout(term.inventory, image->record.volume());
     co_return layout;
   }
-<<<<<<< released
   CO_ASSIGN_OR_RETURN(const Disk* const disk, resolve_disk(term.inventory, request.disk()));
-||||||| 3101ec1
-  CO_ASSIGN_OR_RETURN(const Disk* const disk, term.inventory.find_disk(request.disk()));
-=======
-  CO_RETURN_IF_ERROR(co_await term.log_adopter.refresh_disk_size(request.disk()));
-  CO_ASSIGN_OR_RETURN(const Disk* const disk, term.inventory.find_disk(request.disk()));
->>>>>>> f59c5a9
   layout = build_disk_layout(term.inventory, disk->record);
   Result<> result = co_await find_committed_positions(term.context, term.logs, *layout.mutable_overlay());
   if (!result && result.error().code == ErrorCode::kFailedPrecondition) {
@@ -157,10 +161,10 @@ Task<Error> explain_read_timeout(LeadershipTerm& term, const wire::DiskLayout& l
   for (const wire::VolumeLayout* volume : {&layout.base(), &layout.overlay()}) {
     std::vector<Task<Result<repair::ReplicaReplies>>> probes;
     for (const wire::LogLayout& log : volume->logs()) {
-      probes.push_back(term.logs.probe_log(log.log_id()));
+      probes.push_back(term.logs.probe_log(LogId(log.log_id())));
     }
     for (int index = 0; const auto& replies : co_await collect_results(std::move(probes))) {
-      if (const auto log = term.logs.find_live_log(volume->logs(index++).log_id()); log && !replies) {
+      if (const auto log = term.logs.find_live_log(LogId(volume->logs(index++).log_id())); log && !replies) {
         error.message += fmt::format("; {} is unavailable: {}", describe_log(term.inventory, (*log)->record),
                                      replies.error().message);
         co_return error;
@@ -175,8 +179,8 @@ Task<> update_export_layout(LeadershipTerm& term, wire::VolumeLayout layout) {
   while (true) {
     co_await sleep_for(kExportCheckInterval);
     for (wire::LogLayout& log : *layout.mutable_logs()) {
-      if (term.logs.find_live_log(log.log_id())) {
-        log = build_log_layout(term.inventory, log.log_id());
+      if (term.logs.find_live_log(LogId(log.log_id()))) {
+        log = build_log_layout(term.inventory, LogId(log.log_id()));
       }
     }
     co_await term.inventory.sync();
@@ -185,53 +189,45 @@ Task<> update_export_layout(LeadershipTerm& term, wire::VolumeLayout layout) {
   }
 }
 
-Task<Result<>> export_volume(LeadershipTerm& term, ApiStream& stream) {
-  v1::ExportVolumeRequest request;
-  CO_RETURN_IF_ERROR(co_await stream.read_message(request));
-  CO_ASSIGN_OR_RETURN(const wire::DiskLayout layout, co_await prepare_export(term, request));
-<<<<<<< released
-  CO_ASSIGN_OR_RETURN(std::vector<ByteRange> ranges, decode_ranges(request, layout.overlay().size()));
-  TaskScope layout_updates;
+// Returns the chunks of one state of the volume. `layout` is the result of prepare_export for `request`. Both,
+// and layout_updates, must outlive the result.
+ChunkSource open_export(LeadershipTerm& term, const v1::ExportVolumeRequest& request,
+                        const wire::DiskLayout& layout, const std::vector<ByteRange>& ranges,
+                        TaskScope& layout_updates) {
   layout_updates.spawn(update_export_layout(term, layout.overlay()));
   if (layout.has_base()) {
     layout_updates.spawn(update_export_layout(term, layout.base()));
   }
-  const auto check_is_unchanged = [&]() -> Task<Result<>> {
-    if (request.has_volume_id()) {
-      co_return co_await check_ends_are_unchanged(term.context, layout.overlay(),
-                                                  request.accepts_data_loss());
+  const ChunkSource read_volume =
+      read_ranges(term.storage_pool, term.images.get_export_read_slots(), layout, ranges);
+  ChunkSource source = [&term, &layout, read_volume]() -> Task<Result<std::optional<v1::DataChunk>>> {
+    auto chunk = co_await read_volume();
+    if (!chunk && chunk.error().code == ErrorCode::kTimeout) {
+      co_return Failure(co_await explain_read_timeout(term, layout, chunk.error()));
     }
-    co_return request.has_image() ? Result<>()
-                                  : co_await check_volume_is_unchanged(term.logs, layout.overlay());
+    co_return std::move(chunk);
   };
-  // Only the last check is needed for correctness. The others end a long export early.
-  TimePoint next_check_time = get_time() + kExportCheckInterval;
-  const auto write_chunk = [&](const v1::DataChunk& chunk) -> Task<Result<>> {
-    if (get_time() >= next_check_time) {
-      CO_RETURN_IF_ERROR(co_await check_is_unchanged());
-      next_check_time = get_time() + kExportCheckInterval;
-||||||| 3101ec1
-  CO_ASSIGN_OR_RETURN(std::vector<ByteRange> ranges, decode_ranges(request, layout.overlay().size()));
-  const auto check_is_unchanged = [&]() -> Task<Result<>> {
-    co_return request.has_image() ? Result<>()
-                                  : co_await check_volume_is_unchanged(term.logs, layout.overlay());
-  };
-  // Only the last check is needed for correctness. The others end a long export early.
-  TimePoint next_check_time = get_time() + kExportCheckInterval;
-  const auto write_chunk = [&](const v1::DataChunk& chunk) -> Task<Result<>> {
-    if (get_time() >= next_check_time) {
-      CO_RETURN_IF_ERROR(co_await check_is_unchanged());
-      next_check_time = get_time() + kExportCheckInterval;
-=======
+  if (request.has_image()) {
+    return source;
+  }
+  return add_change_check(std::move(source), [&term, &request, &layout] {
+    return request.has_volume_id()
+               ? check_ends_are_unchanged(term.context, layout.overlay(), request.accepts_data_loss())
+               : check_volume_is_unchanged(term.logs, layout.overlay());
+  });
+}
+
+Task<Result<>> export_volume(LeadershipTerm& term, ApiStream& stream) {
+  v1::ExportVolumeRequest request;
+  CO_RETURN_IF_ERROR(co_await stream.read_message(request));
+  CO_ASSIGN_OR_RETURN(const wire::DiskLayout layout, co_await prepare_export(term, request));
   CO_ASSIGN_OR_RETURN(const std::vector<ByteRange> ranges, decode_ranges(request, layout.overlay().size()));
-  const ChunkSource read_volume = request.has_image()
-                                      ? read_ranges(term.storage_pool, layout, ranges)
-                                      : read_unchanged_ranges(term.storage_pool, term.logs, layout, ranges);
+  TaskScope layout_updates;
+  const ChunkSource read_volume = open_export(term, request, layout, ranges, layout_updates);
   while (true) {
     CO_ASSIGN_OR_RETURN(const std::optional<v1::DataChunk> chunk, co_await read_volume());
     if (!chunk) {
       co_return {};
->>>>>>> f59c5a9
     }
     CO_RETURN_IF_ERROR(co_await stream.write_message(*chunk));
   }
@@ -239,7 +235,7 @@ Task<Result<>> export_volume(LeadershipTerm& term, ApiStream& stream) {
 
 Task<Result<>> check_source_is_detached(LeadershipTerm& term, std::string disk_name) {
   CO_ASSIGN_OR_RETURN(const GroupLock group,
-                      co_await term.groups.lock_group(term.inventory.find_disk_group(disk_name)));
+                      co_await term.groups.lock_group(term.inventory.find_disk_group(disk_name), kShortLockTimeout));
   if (group->record.has_vm() && (group->record.should_run() || is_attached(group->record))) {
     co_return make_error(ErrorCode::kFailedPrecondition, "disk {} belongs to vm {}; stop the vm first",
                          disk_name, group->get_name());
@@ -247,10 +243,17 @@ Task<Result<>> check_source_is_detached(LeadershipTerm& term, std::string disk_n
   co_return co_await check_disk_is_detached(term, *group);
 }
 
+std::string serialize_final_progress(const Image& image) {
+  v1::CreateImageProgress progress;
+  progress.set_size(image.record.volume().size());
+  progress.set_offset(progress.size());
+  progress.set_data_bytes(image.record.data_bytes());
+  *progress.mutable_image() = describe_image(image);
+  return progress.SerializeAsString();
+}
+
 // The copy does not hold the group's lock, so it cannot delay the start of a VM.
-Task<Result<>> create_image(LeadershipTerm& term, ApiStream& stream) {
-  v1::CreateImageRequest request;
-  CO_RETURN_IF_ERROR(co_await stream.read_message(request));
+Task<Result<std::string>> copy_disk(LeadershipTerm& term, ApiStream& stream, v1::CreateImageRequest request) {
   CO_RETURN_IF_ERROR(co_await check_source_is_detached(term, request.disk()));
   v1::ExportVolumeRequest source;
   source.set_disk(request.disk());
@@ -258,8 +261,8 @@ Task<Result<>> create_image(LeadershipTerm& term, ApiStream& stream) {
   v1::ImageHeader header;
   header.set_name(request.name());
   header.set_size(layout.overlay().size());
-  const ChunkSource read_disk =
-      read_unchanged_ranges(term.storage_pool, term.logs, layout, {{0, header.size()}});
+  TaskScope layout_updates;
+  const ChunkSource read_disk = open_export(term, source, layout, {{0, header.size()}}, layout_updates);
 
   v1::CreateImageProgress progress;
   progress.set_size(header.size());
@@ -276,36 +279,29 @@ Task<Result<>> create_image(LeadershipTerm& term, ApiStream& stream) {
     }
     co_return std::move(chunk);
   };
-<<<<<<< released
-  const Result<> result = co_await export_ranges(term.storage_pool, term.images.get_export_read_slots(),
-                                                 layout, std::move(ranges), write_chunk);
-  if (!result && result.error().code == ErrorCode::kTimeout) {
-    co_return Failure(co_await explain_read_timeout(term, layout, result.error()));
-  }
-  CO_RETURN_IF_ERROR(result);
-  co_return co_await check_is_unchanged();
-||||||| 3101ec1
-  CO_RETURN_IF_ERROR(co_await export_ranges(term.storage_pool, layout, std::move(ranges), write_chunk));
-  co_return co_await check_is_unchanged();
-=======
   CO_RETURN_IF_ERROR(co_await term.images.import_image(header, read_and_report));
-  progress.set_offset(header.size());
-  *progress.mutable_image() = describe_image(term.inventory.images.at(request.name()));
-  co_await term.inventory.sync();
-  co_return co_await stream.write_message(progress);
->>>>>>> f59c5a9
+  co_return serialize_final_progress(term.inventory.images.at(request.name()));
+}
+
+Task<Result<>> create_image(LeadershipTerm& term, ApiStream& stream) {
+  v1::CreateImageRequest request;
+  CO_RETURN_IF_ERROR(co_await stream.read_message(request));
+  co_return co_await serve_stream_command<v1::CreateImageProgress>(term, stream, "CreateImage", request,
+                                                                   copy_disk(term, stream, request));
+}
+
+Task<Result<std::string>> resume_image_creation(LeadershipTerm& term, CommandAttempt& attempt) {
+  CO_ASSIGN_OR_RETURN(const Image* const image, find_imported_image(term, attempt));
+  co_return serialize_final_progress(*image);
 }
 
 }  // namespace
 
 void add_image_methods(ApiRouter& router) {
   router.add_streaming_method("ImportImage", import_image);
-<<<<<<< released
-  router.add_resumption("ImportImage", find_imported_image);
-||||||| 3101ec1
-=======
+  router.add_resumption("ImportImage", resume_import);
   router.add_streaming_method("CreateImage", create_image);
->>>>>>> f59c5a9
+  router.add_resumption("CreateImage", resume_image_creation);
   router.add_method("ListImages", list_images);
   router.add_method("GetImage", get_image);
   router.add_method("DeleteImage", delete_image);

@@ -3,15 +3,14 @@
 namespace handoff::controller {
 namespace {
 
-<<<<<<< released
 // Returns the migration that this attempt or an earlier one has started.
-Task<Result<std::shared_ptr<v1::Migration>>> start_migration(LeadershipTerm& term,
+Task<Result<std::shared_ptr<const v1::Migration>>> start_migration(LeadershipTerm& term,
                                                              const v1::MigrateRequest& request,
                                                              CommandAttempt& attempt,
                                                              Result<std::shared_ptr<Group>> named,
                                                              Duration timeout) {
   if (attempt.is_continuation()) {
-    co_return term.inventory.find_migration(attempt.get_claim().migration_id());
+    co_return term.inventory.find_migration(MigrationId(attempt.get_claim().migration_id()));
   }
   CO_ASSIGN_OR_RETURN(const GroupLock lock, co_await term.groups.lock_group(std::move(named), timeout));
   CO_RETURN_IF_ERROR(validate_migration_options(request.options()));
@@ -19,81 +18,41 @@ Task<Result<std::shared_ptr<v1::Migration>>> start_migration(LeadershipTerm& ter
   // A VM's record says whether it may move, and a pending press of its power button follows it.
   if (!group.record.has_vm()) {
     CO_RETURN_IF_ERROR(attempt.check_unclaimed(group));
-||||||| 3101ec1
-Result<std::shared_ptr<v1::Migration>> start_migration(LeadershipTerm& term, const Result<GroupLock>& lock,
-                                                       const v1::MigrateRequest& request) {
-  if (!lock) {
-    return Failure(lock.error());
-=======
-Result<std::shared_ptr<const v1::Migration>> start_migration(LeadershipTerm& term,
-                                                             const Result<GroupLock>& lock,
-                                                             const v1::MigrateRequest& request,
-                                                             const Caller& caller) {
-  if (!lock) {
-    return Failure(lock.error());
->>>>>>> f59c5a9
   }
   v1::Migration prototype;
   prototype.set_attempt(1);
-<<<<<<< released
   if (request.options().ByteSizeLong() > 0) {
     *prototype.mutable_options() = request.options();
   }
-||||||| 3101ec1
-=======
   prototype.set_is_awaiting_libvirt(request.options().is_external());
-  prototype.set_requested_by(caller.format_name());
->>>>>>> f59c5a9
+  prototype.set_requested_by(attempt.get_record().requested_by());
   prototype.set_destination_host(request.destination_host());
   if (request.destination_host().empty() && group.record.has_vm()) {
     const PlacementHints hints{.excluded_host = group.record.owner().host()};
     CO_ASSIGN_OR_RETURN(const auto destination,
-                        term.inventory.host_selector.select_host(group.demand, hints));
+                        term.inventory.host_selector.select_host(get_migration_demand(term.inventory.hosts, group), hints));
     prototype.set_destination_host(destination->get_name());
   }
   const auto batch = term.inventory.begin_batch();
   CO_ASSIGN_OR_RETURN(auto migration,
                       term.migrations.start_migration(group, std::move(prototype), request.options()));
-  attempt.claim_migration(group, migration->id());
+  attempt.claim_migration(group, MigrationId(migration->id()));
   co_return migration;
 }
 
-<<<<<<< released
 Task<Result<v1::Migration>> migrate_vm(LeadershipTerm& term, const v1::MigrateRequest& request,
                                        CommandAttempt& attempt) {
   CO_ASSIGN_OR_RETURN(const auto migration,
                       co_await start_migration(term, request, attempt, term.inventory.find_vm(request.name()),
                                                kShortLockTimeout));
-||||||| 3101ec1
-Task<Result<v1::Migration>> migrate_vm(LeadershipTerm& term, const v1::MigrateRequest& request) {
-  const auto lock = co_await term.groups.lock_group(term.inventory.find_vm(request.name()));
-  CO_ASSIGN_OR_RETURN(const auto migration, start_migration(term, lock, request));
-=======
-Task<Result<v1::Migration>> migrate_vm(LeadershipTerm& term, const v1::MigrateRequest& request,
-                                       const Caller& caller) {
-  const auto lock = co_await term.groups.lock_group(term.inventory.find_vm(request.name()));
-  CO_ASSIGN_OR_RETURN(const auto migration, start_migration(term, lock, request, caller));
->>>>>>> f59c5a9
   co_return *migration;
 }
 
-<<<<<<< released
 Task<Result<v1::Migration>> transfer_disk(LeadershipTerm& term, const v1::MigrateRequest& request,
                                           CommandAttempt& attempt) {
   CO_ASSIGN_OR_RETURN(const auto migration,
                       co_await start_migration(term, request, attempt,
                                                find_standalone_disk(term, request.name()), kLockTimeout));
-||||||| 3101ec1
-Task<Result<v1::Migration>> transfer_disk(LeadershipTerm& term, const v1::MigrateRequest& request) {
-  CO_ASSIGN_OR_RETURN(const auto migration,
-                      start_migration(term, co_await lock_standalone_disk(term, request.name()), request));
-=======
-Task<Result<v1::Migration>> transfer_disk(LeadershipTerm& term, const v1::MigrateRequest& request,
-                                          const Caller& caller) {
-  CO_ASSIGN_OR_RETURN(
-      const auto migration,
-      start_migration(term, co_await lock_standalone_disk(term, request.name()), request, caller));
->>>>>>> f59c5a9
   co_await term.migrations.wait_for_outcome(migration, kNoDeadline);
   co_return *migration;
 }

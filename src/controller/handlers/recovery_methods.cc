@@ -15,9 +15,9 @@ constexpr Duration kCatalogOpenTimeout = 5s;
 constexpr Duration kCatalogContinuationTimeout = 1min;
 
 // The key is the log's ID.
-using Recoveries = std::map<uint64_t, LogRecovery>;
+using Recoveries = std::map<LogId, LogRecovery>;
 
-Result<std::vector<uint64_t>> list_covered_logs(Inventory& inventory,
+Result<std::vector<LogId>> list_covered_logs(Inventory& inventory,
                                                 const v1::RecoverStorageRequest& request) {
   std::vector<LogId> log_ids;
   std::set<std::string> image_names{request.image()};
@@ -72,7 +72,7 @@ v1::StorageRecovery summarize_recoveries(const Recoveries& recoveries) {
   return summary;
 }
 
-Task<Result<Recoveries>> plan_recoveries(LeadershipTerm& term, const Context& context,
+Task<Result<Recoveries>> plan_recoveries(LeadershipTerm& term, const TermContext& context,
                                          const v1::RecoverStorageRequest& request) {
   CO_ASSIGN_OR_RETURN(std::vector<LogId> log_ids, list_covered_logs(term.inventory, request));
   Recoveries recoveries;
@@ -121,7 +121,7 @@ Task<bool> wait_for_catalog(LeadershipTerm& term, Duration timeout) {
 // Only a leader that has held the catalog until its loss knows the other logs, and keeps its term.
 Task<Result<v1::StorageRecovery>> recover_catalog_and_logs(LeadershipTerm& term,
                                                            const v1::RecoverStorageRequest& request) {
-  const Context context{term.context.runtime,       term.context.options, term.inventory,
+  const TermContext context{term.context.runtime,       term.context.options, term.inventory,
                         term.catalog.get_clients(), term.storage_pool,    term.catalog};
   term.catalog_repair.update_inventory();
   CatalogRecovery catalog(context, term.logs, term.repair, term.images, term.catalog_creator,

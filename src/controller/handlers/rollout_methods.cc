@@ -1,6 +1,7 @@
 #include "api/rollout_state.h"
 #include "base/common/names.h"
 #include "controller/handlers/handler_support.h"
+#include "controller/history/audit_log.h"
 #include "controller/state/cordons.h"
 #include "protocol/enum_names.h"
 
@@ -72,7 +73,6 @@ Result<v1::Rollout> put_rollout(LeadershipTerm& term, const v1::PutRolloutReques
   RETURN_IF_ERROR(check_limit("lease_duration_ns", request.lease_duration_ns(), kMaxLeaseDuration.count()));
   auto& rollouts = term.inventory.rollouts;
   const bool is_new = !rollouts.contains(update.name());
-<<<<<<< released
   RETURN_IF_ERROR(check_limit("rollout_count", rollouts.size() + (is_new ? 1 : 0), kMaxRolloutCount,
                               ErrorCode::kLimitExceeded));
   if (is_new && update.start_time_ns() != 0 &&
@@ -80,23 +80,14 @@ Result<v1::Rollout> put_rollout(LeadershipTerm& term, const v1::PutRolloutReques
           0) {
     return make_error(ErrorCode::kNotFound, "rollout {} was deleted", update.name());
   }
-  Rollout rollout = is_new ? Rollout{.lease_expiry_time = get_time()} : rollouts.at(update.name());
-  RETURN_IF_ERROR(check_update(rollout, update));
-||||||| 3101ec1
-  RETURN_IF_ERROR(check_limit("rollout_count", rollouts.size() + (is_new ? 1 : 0), kMaxRolloutCount));
-  Rollout rollout = is_new ? Rollout{.lease_expiry_time = get_time()} : rollouts.at(update.name());
-  RETURN_IF_ERROR(check_update(rollout, update));
-=======
-  RETURN_IF_ERROR(check_limit("rollout_count", rollouts.size() + (is_new ? 1 : 0), kMaxRolloutCount));
   const Rollout absent{.lease_expiry_time = get_time()};
   const Rollout& current = is_new ? absent : rollouts.at(update.name());
   RETURN_IF_ERROR(check_update(current, update));
   if (const std::string change = describe_operator_change(current.record, update); !change.empty()) {
-    record_call_end(term, record_call_start(term, caller, "PutRollout", update.name() + ": " + change),
+    record_call_end(term.context, record_call_start(term.context, caller, "PutRollout", update.name() + ": " + change),
                     nullptr);
   }
   const std::string requested_by = is_new ? caller.format_name() : current.record.requested_by();
->>>>>>> f59c5a9
 
   Rollout& rollout = rollouts[update.name()];
   if (update.runner().empty()) {
@@ -142,21 +133,15 @@ Result<wire::Empty> delete_rollout(LeadershipTerm& term, const v1::NameRequest& 
   v1::Rollout cancelled = rollout->record;
   cancelled.set_is_cancelled(true);
   release_rollout_cordons(term.inventory, rollout->record, cancelled);
-<<<<<<< released
-  auto& start_times = *term.inventory.cluster.mutable_deleted_rollout_start_times_ns();
-  if (std::cmp_greater_equal(start_times.size(), kMaxRolloutCount)) {
-    start_times.erase(start_times.begin());
+  {
+    const auto cluster = term.inventory.edit_cluster();
+    auto& start_times = *cluster->mutable_deleted_rollout_start_times_ns();
+    if (std::cmp_greater_equal(start_times.size(), kMaxRolloutCount)) {
+      start_times.erase(start_times.begin());
+    }
+    start_times.Add(rollout->record.start_time_ns());
   }
-  start_times.Add(rollout->record.start_time_ns());
-  term.inventory.save_record(term.inventory.cluster);
-  term.inventory.erase_record(rollout->record);
-  term.inventory.rollouts.erase(request.name());
-||||||| 3101ec1
-  term.inventory.erase_record(rollout->record);
-  term.inventory.rollouts.erase(request.name());
-=======
   term.inventory.erase_rollout(request.name());
->>>>>>> f59c5a9
   return wire::Empty();
 }
 

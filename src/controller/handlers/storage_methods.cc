@@ -57,9 +57,9 @@ Result<v1::StorageServer> declare_server_lost(LeadershipTerm& term, const v1::Na
   ASSIGN_OR_RETURN(StorageServer* const server, term.inventory.find_server(request.name()));
   const bool has_lost_replicas = term.automatic_recovery.declare_replicas_lost(*server);
   if (!server->is_up() || !server->record.status().offline_shards().empty()) {
-    server->record.set_is_declared_lost(true);
+    term.inventory.edit_record(*server)->set_is_declared_lost(true);
     term.catalog.get_declared_server_ids().insert(server->get_id());
-    term.storage_registry.save_server(*server);
+    term.storage_registry.update_state(*server);
   } else if (!has_lost_replicas) {
     return make_error(
         ErrorCode::kFailedPrecondition,
@@ -67,86 +67,41 @@ Result<v1::StorageServer> declare_server_lost(LeadershipTerm& term, const v1::Na
         "waits for it",
         request.name());
   }
-<<<<<<< released
-||||||| 3101ec1
-  server->record.set_is_declared_lost(true);
-  term.storage_registry.save_server(*server);
-=======
-  term.inventory.edit_record(*server)->set_is_declared_lost(true);
-  term.storage_registry.update_state(*server);
->>>>>>> f59c5a9
   return describe_server(*server);
 }
 
 Result<wire::Empty> delete_server(LeadershipTerm& term, const v1::NameRequest& request) {
   ASSIGN_OR_RETURN(StorageServer* const server, term.inventory.find_server(request.name()));
   if (server->is_up() || !server->log_ids.empty()) {
-<<<<<<< released
     return make_error(ErrorCode::kFailedPrecondition,
                       "decommission and stop storage server {} first: is_up={} replica_count={}",
                       request.name(), server->is_up(), server->log_ids.size());
-||||||| 3101ec1
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "decommission and stop storage server {} first: is_up={} replica_count={}",
-                         request.name(), server->is_up(), server->log_ids.size());
   }
-  for (const auto& [log_id, log] : search.logs) {
-    if (std::ranges::count(wire::list_servers(log.layout.membership()), server->get_id(),
-                           &wire::StorageServer::server_id) > 0 &&
-        log.label.parent_case() != stored::LogLabel::PARENT_NOT_SET) {
-      co_return make_error(ErrorCode::kFailedPrecondition,
-                           "storage server {} is a member of a log without a record: log_id={}",
-                           request.name(), log_id);
-    }
-=======
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "decommission and stop storage server {} first: is_up={} replica_count={}",
-                         request.name(), server->is_up(), server->log_ids.size());
-  }
-  for (const auto& [log_id, log] : search.logs) {
-    if (wire::has_server(log.layout.membership(), server->get_id()) &&
-        log.label.parent_case() != stored::LogLabel::PARENT_NOT_SET) {
-      co_return make_error(ErrorCode::kFailedPrecondition,
-                           "storage server {} is a member of a log without a record: log_id={}",
-                           request.name(), log_id);
-    }
->>>>>>> f59c5a9
-  }
-<<<<<<< released
-  server->record.set_is_superseded(true);
-  term.storage_registry.save_server(*server);
+  term.inventory.edit_record(*server)->set_is_superseded(true);
+  term.storage_registry.update_state(*server);
   return wire::Empty();
 }
 
 // A server answers a listing from memory, so only a write shows that its device still works.
-Task<std::set<uint64_t>> find_stalled_servers(LeadershipTerm& term, std::set<uint64_t> log_ids,
-                                              std::set<uint64_t> excluded_ids) {
-  std::vector<uint64_t> server_ids;
-  for (const uint64_t log_id : log_ids) {
-    for (const uint64_t server_id : term.inventory.logs.at(log_id).indexed_server_ids) {
+Task<std::set<ServerId>> find_stalled_servers(LeadershipTerm& term, std::set<LogId> log_ids,
+                                              std::set<ServerId> excluded_ids) {
+  std::vector<ServerId> server_ids;
+  for (const LogId log_id : log_ids) {
+    for (const ServerId server_id : term.inventory.logs.at(log_id).indexed_server_ids) {
       if (excluded_ids.insert(server_id).second) {
         server_ids.push_back(server_id);
       }
     }
   }
-  std::set<uint64_t> stalled_ids;
+  std::set<ServerId> stalled_ids;
   co_await run_for_each(std::move(server_ids), term.inventory.servers.size(),
-                        [&](uint64_t server_id) -> Task<> {
+                        [&](ServerId server_id) -> Task<> {
                           if (!co_await repair::test_writes(
                                   term.clients, term.inventory.servers.at(server_id).get_descriptor())) {
                             stalled_ids.insert(server_id);
                           }
                         });
   co_return stalled_ids;
-||||||| 3101ec1
-  server->record.set_is_superseded(true);
-  term.storage_registry.save_server(*server);
-  co_return wire::Empty();
-=======
-  term.inventory.edit_record(*server)->set_is_superseded(true);
-  term.storage_registry.update_state(*server);
-  co_return wire::Empty();
->>>>>>> f59c5a9
 }
 
 Task<Result<v1::StorageRebootCheck>> check_reboot(LeadershipTerm& term,
@@ -201,7 +156,7 @@ Task<Result<v1::StorageRebootCheck>> check_reboot(LeadershipTerm& term,
       reason += fmt::format(" {}={}", term.inventory.servers.at(server_id).get_name(),
                             rebooting_ids.contains(server_id) ? "rebooting" : state);
     }
-    for (const uint64_t server_id : log.record.nonmember_ids()) {
+    for (const ServerId server_id : decode_ids<ServerId>(log.record.nonmember_ids())) {
       if (excluded_ids.contains(server_id) &&
           contains_value(term.repair.list_logs_moving_to(server_id), *log_id)) {
         reason +=
@@ -270,13 +225,6 @@ std::string describe_finding(const wire::ComparisonFinding& finding) {
   }
 }
 
-<<<<<<< released
-Task<> verify_log(LeadershipTerm& term, v1::StorageVerification& verification, uint64_t log_id) {
-  // The comparison reports a log that cannot be created.
-  std::ignore = co_await term.logs.create_logs({log_id});
-||||||| 3101ec1
-Task<> verify_log(LeadershipTerm& term, v1::StorageVerification& verification, uint64_t log_id) {
-=======
 bool is_about_down_server(const Inventory& inventory, const wire::LogLayout& layout,
                           const wire::ComparisonFinding& finding) {
   return std::ranges::any_of(wire::list_servers(layout.membership()), [&](const wire::StorageServer& member) {
@@ -287,7 +235,8 @@ bool is_about_down_server(const Inventory& inventory, const wire::LogLayout& lay
 }
 
 Task<> verify_log(LeadershipTerm& term, v1::StorageVerification& verification, LogId log_id) {
->>>>>>> f59c5a9
+  // The comparison reports a log that cannot be created.
+  std::ignore = co_await term.logs.create_logs({log_id});
   const auto log = term.logs.find_live_log(log_id);
   if (!log) {
     co_return;

@@ -46,15 +46,15 @@ Result<> check_has_no_clone(const UnrecordedLogs& logs, const std::set<uint64_t>
 
 // False if a log of the group has lost its quorum for good. No recovery covers a log without a record, so the
 // owner would wait forever.
-bool can_flush(const LogSearch& search, uint64_t group_id) {
+bool can_flush(const LogSearch& search, GroupId group_id) {
   if (!search.completeness) {
     return true;
   }
   const auto has_quorum = [&](uint64_t log_id) {
-    const auto log = search.logs.find(log_id);
+    const auto log = search.logs.find(LogId(log_id));
     return log != search.logs.end() &&
            wire::has_quorum(log->second.layout.membership(), [&](const wire::StorageServer& member) {
-             return log->second.holder_ids.contains(member.server_id());
+             return log->second.holder_ids.contains(ServerId(member.server_id()));
            });
   };
   const auto ownership_log = std::ranges::find(
@@ -99,9 +99,9 @@ Task<Result<>> close_groups(LeadershipTerm& term, const std::vector<UnrecordedGr
 // The tombstones let the replica scan remove the replicas of the servers that are down.
 Task<Result<>> delete_replicas(LeadershipTerm& term, const UnrecordedLog& log) {
   log_warning("deleting on the operator's command: {}", describe_unrecorded_log(term.inventory, log));
-  for (const uint64_t server_id : log.holder_ids) {
+  for (const ServerId server_id : log.holder_ids) {
     CO_RETURN_IF_ERROR(co_await repair::remove_replica(
-        term.context.clients, term.inventory.servers.at(server_id).get_descriptor(), log.layout.log_id(), 0));
+        term.context.clients, term.inventory.servers.at(server_id).get_descriptor(), LogId(log.layout.log_id()), 0));
   }
   co_return {};
 }
@@ -132,7 +132,7 @@ Task<Result<v1::UnrecordedDeletion>> delete_unrecorded(LeadershipTerm& term,
   // This ends their guests, and flushes what it can. The tombstones then end the ownership.
   std::ignore = co_await close_groups(term, unflushable_groups, 0s);
 
-  std::vector<uint64_t> log_ids;
+  std::vector<LogId> log_ids;
   bool has_ownership_log = false;
   for (const auto& [log_id, log] : search.logs) {
     if (is_selected(log_id)) {
@@ -147,7 +147,7 @@ Task<Result<v1::UnrecordedDeletion>> delete_unrecorded(LeadershipTerm& term,
                          request.id());
   }
   Result<> result;
-  co_await run_for_each(std::move(log_ids), kMaxConcurrentDeletionCount, [&](uint64_t log_id) -> Task<> {
+  co_await run_for_each(std::move(log_ids), kMaxConcurrentDeletionCount, [&](LogId log_id) -> Task<> {
     if (Result<> removal = co_await delete_replicas(term, search.logs.at(log_id)); !removal) {
       result = make_error(ErrorCode::kPending, "log {} is not deleted yet; repeat the command: {}", log_id,
                           removal.error().message);

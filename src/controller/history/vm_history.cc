@@ -1,7 +1,7 @@
 #include "controller/history/vm_history.h"
 
 #include "base/common/units.h"
-#include "controller/state/vm_state.h"
+#include "controller/context/vm_state.h"
 #include "protocol/enum_names.h"
 
 namespace handoff::controller {
@@ -67,8 +67,8 @@ v1::VmEvent make_migration_event(const v1::Migration& migration) {
   return event;
 }
 
-std::string describe_state(const Inventory& inventory, const Group& group, v1::VmState state) {
-  std::string reason = state == v1::VM_STATE_RUNNING ? "" : get_vm_reason(inventory, group);
+std::string describe_state(const TermContext& context, const Group& group, v1::VmState state) {
+  std::string reason = state == v1::VM_STATE_RUNNING ? "" : get_vm_reason(context, group);
   if (state == v1::VM_STATE_UNKNOWN) {
     reason = "the host does not report";
   } else if (state == v1::VM_STATE_STARTING && (group.record.has_owner() || group.record.is_abandoned())) {
@@ -124,7 +124,7 @@ void VmHistory::record_state(const Group& group) {
   if (!record.has_vm()) {
     return;
   }
-  const v1::VmState state = get_guest_state(inventory_, group);
+  const v1::VmState state = get_guest_state(context_, group);
   const auto owner = record.has_owner() ? *inventory_.find_host(record.owner().host()) : nullptr;
   const bool is_owner_down = owner && owner->is_timed_out;
   // Without is_owner_down, a new leader has not yet heard from the host.
@@ -137,7 +137,7 @@ void VmHistory::record_state(const Group& group) {
     event.set_start_time_ns(context_.get_wall_time_ns() - age.count());
     event.set_host(owner && added_state != v1::VM_STATE_STARTING ? owner->get_name() : record.opening_host());
     event.set_state(added_state);
-    event.set_description(describe_state(inventory_, group, added_state));
+    event.set_description(describe_state(context_, group, added_state));
     events_.add_event(group.get_id(), std::move(event));
   };
   // The outage began with the host's last report. The restart can begin before any other call sees it.

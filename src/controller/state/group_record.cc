@@ -34,6 +34,7 @@ void record_owner(stored::Group& group, const std::string& host, const wire::Gro
   group.set_epoch(status.epoch());
   group.set_last_host(host);
   group.set_preferred_host(host);
+  group.clear_is_preferred_host_required();
   group.set_is_abandoned(false);
   if (group.vm().has_qemu() && status.has_machine()) {
     *group.mutable_vm()->mutable_qemu()->mutable_machine() = status.machine();

@@ -62,7 +62,7 @@ struct LeadershipTerm {
   PlacementMonitor placement_monitor{context, repair};
   GroupManager groups{context, host_client, authority,
                       [this](GroupId group_id) { reconciler.request_reconciliation(group_id); }};
-  DiskResizer resizer{context, host_client, logs, authority, groups};
+  DiskResizer resizer{context, logs, authority, groups};
   DeletedLogCleaner deleted_log_cleaner{context, logs, authority, groups};
   UnrecordedGroups unrecorded_groups{context, host_client};
   Reconciler reconciler{context, groups, unrecorded_groups, layout_publisher};

@@ -5,6 +5,7 @@
 #include "base/io/backoff.h"
 #include "base/io/combinators.h"
 #include "base/memory/checksum.h"
+#include "controller/history/audit_log.h"
 
 namespace handoff::controller {
 namespace {
@@ -53,49 +54,63 @@ std::string remove_long_lists(const std::string& method_name, const std::string&
 }  // namespace
 
 void CommandAttempt::claim_group(const Group& group, const std::string& scope,
-                                 const std::function<bool(const std::string&)>& is_overridden) {
-  if (record_.has_claim()) {
+                                 const ScopePredicate& is_overridden) {
+  if (get_claim().group_id() != 0 && get_claim().scope() != kTransferScope) {
     return;
   }
-  record_.mutable_claim()->set_group_id(group.get_id());
-  record_.mutable_claim()->set_scope(scope);
-  runner_.inventory_.save_record(record_);
-  for (stored::Command* other : runner_.list_claimants(group.get_id())) {
-    if (!runner_.active_commands_.contains(other->status().superseded_by()) && is_overridden &&
-        is_overridden(other->claim().scope())) {
-      other->mutable_status()->set_superseded_by(record_.status().id());
-      runner_.inventory_.save_record(*other);
+  Inventory& inventory = runner_.inventory_;
+  const uint64_t id = get_record().status().id();
+  {
+    const auto record = inventory.edit_record(command_);
+    record->mutable_claim()->set_group_id(group.get_id());
+    record->mutable_claim()->set_scope(scope);
+  }
+  for (Command* other : runner_.list_claimants(group.get_id())) {
+    if (other != &command_ && !runner_.active_commands_.contains(other->record.status().superseded_by()) &&
+        is_overridden && is_overridden(other->record.claim().scope())) {
+      inventory.edit_record(*other)->mutable_status()->set_superseded_by(id);
     }
   }
-  runner_.claims_.emplace(group.get_id(), record_.status().id());
+  runner_.claims_.emplace(group.get_id(), id);
 }
 
-void CommandAttempt::claim_migration(const Group& group, uint64_t migration_id) {
+void CommandAttempt::claim_migration(const Group& group, MigrationId migration_id) {
   // The migration itself excludes other commands, so it needs no entry in claims_.
-  record_.mutable_claim()->set_group_id(group.get_id());
-  record_.mutable_claim()->set_migration_id(migration_id);
-  runner_.inventory_.save_record(record_);
+  const auto record = runner_.inventory_.edit_record(command_);
+  record->mutable_claim()->set_group_id(group.get_id());
+  record->mutable_claim()->set_migration_id(migration_id);
+}
+
+void CommandAttempt::claim_transfer(const Group& group) {
+  claim_group(group, kTransferScope);
+  is_continuation_ = true;
+}
+
+void CommandAttempt::claim_volume(VolumeId volume_id) {
+  runner_.inventory_.edit_record(command_)->mutable_claim()->set_volume_id(volume_id);
 }
 
 void CommandAttempt::record_rollback() {
-  stored::Command record = record_;
-  record.clear_claim();
-  runner_.inventory_.save_record(record);
+  const stored::CommandClaim claim = get_claim();
+  runner_.inventory_.edit_record(command_)->clear_claim();
+  // This leader needs the claim until the rejection, to release the commands that it has overridden.
+  *Inventory::edit_without_saving(command_).mutable_claim() = claim;
 }
 
 Result<> CommandAttempt::check_not_overridden() const {
-  if (runner_.active_commands_.contains(record_.status().superseded_by())) {
-    return make_error(ErrorCode::kPending, "command {} is overriding it", record_.status().superseded_by());
+  if (const uint64_t later_id = get_record().status().superseded_by();
+      runner_.active_commands_.contains(later_id)) {
+    return make_error(ErrorCode::kPending, "command {} is overriding it", later_id);
   }
   return {};
 }
 
-Result<> CommandAttempt::check_unclaimed(const Group& group, std::optional<std::string> scope) const {
-  for (const stored::Command* other : runner_.list_claimants(group.get_id())) {
-    if (other != &record_ && (!scope || scope == other->claim().scope())) {
+Result<> CommandAttempt::check_unclaimed(const Group& group, const ScopePredicate& is_conflicting) const {
+  for (const Command* other : runner_.list_claimants(group.get_id())) {
+    if (other != &command_ && (!is_conflicting || is_conflicting(other->record.claim().scope()))) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "{0} {1} has a pending {2}: see 'handoff command show {3}'", group.get_kind(),
-                        group.get_name(), other->status().method(), other->status().id());
+                        group.get_name(), other->record.status().method(), other->record.status().id());
     }
   }
   return {};
@@ -103,15 +118,16 @@ Result<> CommandAttempt::check_unclaimed(const Group& group, std::optional<std::
 
 CommandRunner::CommandRunner(const TermContext& context) : context_(context), inventory_(context.inventory) {
   last_id_ = inventory_.cluster.max_forgotten_command_id();
-  for (const auto& [id, record] : inventory_.commands) {
+  for (const auto& [id, command] : inventory_.commands) {
+    const stored::Command& record = command.record;
     last_id_ = std::max(last_id_, id < kMaxIssuedId ? id : 0);
     if (!is_pending(record)) {
       finished_ids_.push_back(id);
       continue;
     }
     active_commands_.try_emplace(id);
-    if (record.has_claim() && record.claim().migration_id() == 0) {
-      claims_.emplace(record.claim().group_id(), id);
+    if (!record.claim().scope().empty()) {
+      claims_.emplace(GroupId(record.claim().group_id()), id);
     }
   }
 }
@@ -128,26 +144,27 @@ uint64_t CommandRunner::issue_id() {
 
 void CommandRunner::resume_commands(const std::function<Handler(const std::string& method)>& find_handler) {
   for (const auto& [id, active] : active_commands_) {
-    stored::Command& record = inventory_.commands.at(id);
-    start_task(record, find_handler(record.status().method()), /*is_first=*/false);
+    Command& command = inventory_.commands.at(id);
+    start_task(command, find_handler(command.record.status().method()), /*is_first=*/false);
   }
 }
 
-void CommandRunner::start_task(stored::Command& record, Handler handler, bool is_first) {
-  active_commands_[record.status().id()].task.spawn(run_attempts(record, std::move(handler), is_first));
+void CommandRunner::start_task(Command& command, Handler handler, bool is_first) {
+  active_commands_[command.record.status().id()].task.spawn(run_attempts(command, std::move(handler), is_first));
 }
 
-Task<> CommandRunner::run_attempts(stored::Command& record, Handler handler, bool is_first) {
+Task<> CommandRunner::run_attempts(Command& command, Handler handler, bool is_first) {
+  const stored::Command& record = command.record;
   if (is_first) {
     // A handler that does not suspend then needs only one transaction.
-    inventory_.save_record(record);
+    inventory_.save_pending_changes(command);
   }
   for (Backoff backoff(kInitialBackoff, kMaxBackoff);; is_first = false) {
     if (!is_first) {
       // A leader whose catalog is read-only may have outdated records.
       co_await inventory_.sync();
     }
-    CommandAttempt attempt(*this, record);
+    CommandAttempt attempt(*this, command);
     Result<std::string> result;
     if (const Result<> current = attempt.check_not_overridden(); !current) {
       result = Failure(current.error());
@@ -161,19 +178,20 @@ Task<> CommandRunner::run_attempts(stored::Command& record, Handler handler, boo
     }
     if (result || result.error().code != ErrorCode::kPending) {
       const v1::CommandState state = result ? v1::COMMAND_STATE_SUCCEEDED : v1::COMMAND_STATE_REJECTED;
-      co_return finish_command(record, state, std::move(result));
+      co_return finish_command(command, state, std::move(result));
     }
     if (record.status().reason().empty()) {
       log_info("command is pending: id={} method={} name={} reason={:?}", record.status().id(),
                record.status().method(), record.status().name(), result.error().message);
     }
-    record.mutable_status()->set_reason(sanitize_reason(result.error().message));
+    Inventory::edit_without_saving(command).mutable_status()->set_reason(sanitize_reason(result.error().message));
     co_await backoff.wait_for_retry();
   }
 }
 
-void CommandRunner::finish_command(stored::Command& record, v1::CommandState state,
-                                   Result<std::string> outcome) {
+void CommandRunner::finish_command(Command& command, v1::CommandState state, Result<std::string> outcome) {
+  // It is saved after the commands that it has overridden.
+  stored::Command& record = Inventory::edit_without_saving(command);
   v1::Command& status = *record.mutable_status();
   const uint64_t id = status.id();
   status.set_state(state);
@@ -189,30 +207,40 @@ void CommandRunner::finish_command(stored::Command& record, v1::CommandState sta
     status.set_reason(sanitize_reason(outcome.error().message));
     status.set_error_code(std::string(get_error_name(outcome.error().code)));
   }
-  claims_.erase({record.claim().group_id(), id});
+  claims_.erase({GroupId(record.claim().group_id()), id});
   // First, so that no stored command waits for one that has ended.
-  end_overrides(record, outcome);
-  record.clear_request();
-  record.clear_claim();
+  end_overrides(command, outcome);
+  {
+    const auto batch = inventory_.begin_batch();
+    if (state == v1::COMMAND_STATE_SUPERSEDED) {
+      record_supersession(context_, record.audit_event_id(), outcome.error());
+    } else {
+      record_call_end(context_, record.audit_event_id(), outcome ? nullptr : &outcome.error());
+    }
+    record.clear_request();
+    record.clear_claim();
+    record.clear_requested_by();
+    record.clear_audit_event_id();
+    inventory_.save_pending_changes(command);
+  }
   // This cancels the command's task.
   active_commands_.extract(id).mapped().outcome.set_value(std::move(outcome));
-  keep_outcome(id);
+  limit_outcome_count(id);
 }
 
-void CommandRunner::end_overrides(const stored::Command& record, const Result<std::string>& outcome) {
-  const v1::Command& status = record.status();
-  const auto is_overridden = [&](const stored::Command* other) {
-    return other->status().superseded_by() == status.id();
+void CommandRunner::end_overrides(const Command& command, const Result<std::string>& outcome) {
+  const v1::Command& status = command.record.status();
+  const auto is_overridden = [&](const Command* other) {
+    return other->record.status().superseded_by() == status.id();
   };
   // The end of one also ends those that it has overridden.
-  std::vector<stored::Command*> overridden = list_claimants(record.claim().group_id());
+  std::vector<Command*> overridden = list_claimants(GroupId(command.record.claim().group_id()));
   std::erase_if(overridden, std::not_fn(is_overridden));
-  for (stored::Command* other : overridden) {
+  for (Command* other : overridden) {
     if (status.state() == v1::COMMAND_STATE_REJECTED) {
-      other->mutable_status()->set_superseded_by(status.superseded_by());
-      inventory_.save_record(*other);
-    } else if (outcome && is_same_request(*other, record)) {
-      other->mutable_status()->clear_superseded_by();
+      inventory_.edit_record(*other)->mutable_status()->set_superseded_by(status.superseded_by());
+    } else if (outcome && is_same_request(other->record, command.record)) {
+      Inventory::edit_without_saving(*other).mutable_status()->clear_superseded_by();
       finish_command(*other, v1::COMMAND_STATE_SUCCEEDED, outcome);
     } else {
       finish_command(*other, v1::COMMAND_STATE_SUPERSEDED,
@@ -223,28 +251,25 @@ void CommandRunner::end_overrides(const stored::Command& record, const Result<st
   }
 }
 
-void CommandRunner::keep_outcome(uint64_t id) {
-  inventory_.save_record(inventory_.commands.at(id));
-  finished_ids_.push_back(id);
+void CommandRunner::limit_outcome_count(uint64_t finished_id) {
+  finished_ids_.push_back(finished_id);
   if (finished_ids_.size() > kMaxFinishedCommandCount) {
     const uint64_t oldest_id = finished_ids_.front();
     finished_ids_.pop_front();
-    stored::Cluster& cluster = inventory_.cluster;
-    cluster.set_max_forgotten_command_id(std::max(cluster.max_forgotten_command_id(), oldest_id));
+    inventory_.edit_cluster()->set_max_forgotten_command_id(
+        std::max(inventory_.cluster.max_forgotten_command_id(), oldest_id));
     last_id_ = std::max(last_id_, oldest_id);
-    inventory_.save_record(cluster);
-    inventory_.erase_record(inventory_.commands.at(oldest_id));
-    inventory_.commands.erase(oldest_id);
+    inventory_.erase_command(oldest_id);
   }
 }
 
-std::vector<stored::Command*> CommandRunner::list_claimants(uint64_t group_id) const {
-  std::vector<stored::Command*> records;
+std::vector<Command*> CommandRunner::list_claimants(GroupId group_id) const {
+  std::vector<Command*> commands;
   for (auto claim = claims_.lower_bound({group_id, 0}); claim != claims_.end() && claim->first == group_id;
        ++claim) {
-    records.push_back(&inventory_.commands.at(claim->second));
+    commands.push_back(&inventory_.commands.at(claim->second));
   }
-  return records;
+  return commands;
 }
 
 Result<> CommandRunner::check_id_is_in_range(uint64_t id) const {
@@ -273,48 +298,57 @@ Task<Result<>> CommandRunner::wait_until_durable() {
   co_return result || inventory_.check_writable() ? result : inventory_.check_writable();
 }
 
-// Returns whether the command is new. Sets its ID if `request` has none.
-Result<bool> CommandRunner::add_command(stored::Command& request) {
-  v1::Command& status = *request.mutable_status();
+// Returns whether the command is new, and must be saved. Sets its ID if `request` has none.
+Result<bool> CommandRunner::add_command(CommandRequest& request) {
+  stored::Command& record = request.record;
+  v1::Command& status = *record.mutable_status();
   if (status.id() == 0) {
     status.set_id(issue_id());
   }
   RETURN_IF_ERROR(check_id_is_in_range(status.id()));
+  record.set_request_checksum(compute_crc32c(std::as_bytes(std::span(record.request()))));
+  if (const auto entry = inventory_.commands.find(status.id()); entry != inventory_.commands.end()) {
+    const stored::Command& known = entry->second.record;
+    if (!known.status().method().empty() && !is_same_request(known, record)) {
+      return make_error(ErrorCode::kInvalidArgument, "the command ID {} belongs to another request",
+                        status.id());
+    }
+    return false;
+  }
   status.set_start_time_ns(context_.get_wall_time_ns());
-  request.set_request_checksum(compute_crc32c(std::as_bytes(std::span(request.request()))));
-  const auto [entry, is_new] = inventory_.commands.try_emplace(status.id(), request);
-  if (is_new) {
-    active_commands_.try_emplace(status.id());
-  } else if (!entry->second.status().method().empty() && !is_same_request(entry->second, request)) {
-    return make_error(ErrorCode::kInvalidArgument, "the command ID {} belongs to another request",
-                      status.id());
+  record.set_requested_by(request.caller.format_name());
+  if (is_audited(status.method())) {
+    record.set_audit_event_id(record_call_start(context_, request.caller, status.method(), request.request_text));
   }
-  return is_new;
+  Inventory::edit_without_saving(inventory_.commands[status.id()]) = record;
+  active_commands_.try_emplace(status.id());
+  return true;
 }
 
-Task<Result<std::string>> CommandRunner::run_command(stored::Command request, Handler handler) {
+Task<Result<std::string>> CommandRunner::run_command(CommandRequest request, Handler handler) {
   CO_ASSIGN_OR_RETURN(const bool is_new, add_command(request));
+  const uint64_t id = request.record.status().id();
   if (is_new) {
-    start_task(inventory_.commands.at(request.status().id()), std::move(handler), /*is_first=*/true);
+    start_task(inventory_.commands.at(id), std::move(handler), /*is_first=*/true);
   }
-  co_return co_await wait_for_answer(request.status().id());
+  co_return co_await wait_for_answer(id);
 }
 
-Task<Result<std::string>> CommandRunner::run_stream(stored::Command request,
-                                                    Task<Result<std::string>> attempt) {
+Task<Result<std::string>> CommandRunner::run_stream(CommandRequest request, Task<Result<std::string>> attempt) {
   CO_ASSIGN_OR_RETURN(const bool is_new, add_command(request));
+  const uint64_t id = request.record.status().id();
   if (is_new) {
-    stored::Command& record = inventory_.commands.at(request.status().id());
-    inventory_.save_record(record);
+    Command& command = inventory_.commands.at(id);
+    inventory_.save_pending_changes(command);
     Result<std::string> outcome = co_await attempt;
     const v1::CommandState state = outcome ? v1::COMMAND_STATE_SUCCEEDED : v1::COMMAND_STATE_REJECTED;
-    finish_command(record, state, std::move(outcome));
+    finish_command(command, state, std::move(outcome));
   }
-  co_return co_await wait_for_answer(request.status().id());
+  co_return co_await wait_for_answer(id);
 }
 
 Task<Result<std::string>> CommandRunner::wait_for_answer(uint64_t id) {
-  const stored::Command& record = inventory_.commands.at(id);
+  const stored::Command& record = inventory_.commands.at(id).record;
   Future<Result<std::string>> future;
   if (is_pending(record)) {
     future = active_commands_.at(id).outcome;
@@ -340,14 +374,15 @@ Task<Result<v1::Command>> CommandRunner::wait_for_command(uint64_t id, TimePoint
     co_await active->second.outcome.wait_until(deadline);
   }
   CO_RETURN_IF_ERROR(check_id_is_in_range(id));
-  if (const auto [entry, is_new] = inventory_.commands.try_emplace(id); is_new) {
-    entry->second.mutable_status()->set_id(id);
+  if (!inventory_.commands.contains(id)) {
+    Command& command = inventory_.commands[id];
+    Inventory::edit_without_saving(command).mutable_status()->set_id(id);
     active_commands_.try_emplace(id);
     finish_command(
-        entry->second, v1::COMMAND_STATE_REJECTED,
+        command, v1::COMMAND_STATE_REJECTED,
         make_error(ErrorCode::kCancelled, "no leader has recorded command {}, so it has no effect", id));
   }
-  v1::Command status = inventory_.commands.at(id).status();
+  v1::Command status = inventory_.commands.at(id).record.status();
   if (!co_await inventory_.try_sync(inventory_.get_batch_count())) {
     const Result<>& access = inventory_.check_writable();
     status.set_state(v1::COMMAND_STATE_PENDING);

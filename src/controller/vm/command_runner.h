@@ -13,6 +13,10 @@ inline constexpr size_t kMaxFinishedCommandCount = 10'000;
 inline constexpr char kOwnershipScope[] = "the ownership";
 inline constexpr char kPowerButtonScope[] = "the power button";
 inline constexpr char kExistenceScope[] = "the existence";
+// Of a detachment that cancels a transfer. The owner that the transfer leaves decides its final scope.
+inline constexpr char kTransferScope[] = "the transfer";
+// Of the changes to one disk of an adopted domain.
+inline std::string format_disk_scope(const std::string& disk_name) { return "the disk " + disk_name; }
 
 // The result of an attempt whose command may take effect. `cause` says what it waits for.
 inline Failure make_pending_error(const Error& cause) {
@@ -32,26 +36,36 @@ class CommandRunner;
 // A handler's view of its command, for one attempt.
 class CommandAttempt {
  public:
-  CommandAttempt(CommandRunner& runner, stored::Command& record)
-      : runner_(runner), record_(record), is_continuation_(record.has_claim()) {}
+  using ScopePredicate = std::function<bool(const std::string& scope)>;
 
-  const stored::Command& get_record() const { return record_; }
+  CommandAttempt(CommandRunner& runner, Command& command)
+      : runner_(runner), command_(command), is_continuation_(command.record.has_claim()) {}
+
+  const stored::Command& get_record() const { return command_.record; }
   // Whether an earlier attempt has claimed a group, and may thus have changed it.
   bool is_continuation() const { return is_continuation_; }
-  const stored::CommandClaim& get_claim() const { return record_.claim(); }
+  const stored::CommandClaim& get_claim() const { return command_.record.claim(); }
 
   // Must precede the command's first change, or be in its batch. The other pending commands whose scope
   // satisfies is_overridden make no more attempts, and end when this one succeeds. So it must not succeed
   // while one of their requests can take effect.
   void claim_group(const Group& group, const std::string& scope,
-                   const std::function<bool(const std::string&)>& is_overridden = {});
+                   const ScopePredicate& is_overridden = {});
   void claim_migration(const Group& group, MigrationId migration_id);
+  // Claims kTransferScope, which a later claim_group replaces. The attempt continues as a continuation.
+  void claim_transfer(const Group& group);
+  // Sets CommandClaim.volume_id. That excludes no other command.
+  void claim_volume(VolumeId volume_id);
   // For the batch that undoes the command's changes before its rejection: a new leader starts it anew.
   void record_rollback();
   // Fails with kPending if a later command has overridden this one, as during its wait for a lock.
   Result<> check_not_overridden() const;
-  // Fails, naming it, if another pending command has claimed `scope`, or without that any part of the group.
-  Result<> check_unclaimed(const Group& group, std::optional<std::string> scope = std::nullopt) const;
+  // Fails, naming it, if another pending command has claimed a scope that satisfies is_conflicting, or
+  // without that any part of the group.
+  Result<> check_unclaimed(const Group& group, const ScopePredicate& is_conflicting = {}) const;
+  Result<> check_scope_is_unclaimed(const Group& group, const std::string& scope) const {
+    return check_unclaimed(group, [&](const std::string& other) { return other == scope; });
+  }
 
   // For an error before this attempt's first change: it is a rejection only if no attempt has made one.
   template <typename T>
@@ -61,8 +75,8 @@ class CommandAttempt {
 
  private:
   CommandRunner& runner_;
-  stored::Command& record_;
-  const bool is_continuation_;
+  Command& command_;
+  bool is_continuation_;
 };
 
 // Stores each command, and repeats its handler until it has an outcome, also after a failover.
@@ -98,12 +112,12 @@ class CommandRunner {
 
   Result<bool> add_command(CommandRequest& request);
   Task<Result<std::string>> wait_for_answer(uint64_t id);
-  void start_task(stored::Command& record, Handler handler, bool is_first);
-  Task<> run_attempts(stored::Command& record, Handler handler, bool is_first);
-  void finish_command(stored::Command& record, v1::CommandState state, Result<std::string> outcome);
-  void end_overrides(const stored::Command& record, const Result<std::string>& outcome);
-  void keep_outcome(uint64_t id);
-  std::vector<stored::Command*> list_claimants(GroupId group_id) const;
+  void start_task(Command& command, Handler handler, bool is_first);
+  Task<> run_attempts(Command& command, Handler handler, bool is_first);
+  void finish_command(Command& command, v1::CommandState state, Result<std::string> outcome);
+  void end_overrides(const Command& command, const Result<std::string>& outcome);
+  void limit_outcome_count(uint64_t finished_id);
+  std::vector<Command*> list_claimants(GroupId group_id) const;
   Result<> check_id_is_in_range(uint64_t id) const;
   Task<Result<>> wait_until_durable();
 

@@ -13,10 +13,9 @@ constexpr Duration kResizeTimeout = 2min;
 
 }  // namespace
 
-DiskResizer::DiskResizer(const TermContext& context, HostClient& host_client, LogManager& logs,
+DiskResizer::DiskResizer(const TermContext& context, LogManager& logs,
                          OwnershipAuthority& authority, GroupManager& groups)
     : inventory_(context.inventory),
-      host_client_(host_client),
       logs_(logs),
       authority_(authority),
       groups_(groups),
@@ -41,7 +40,7 @@ Task<Result<>> DiskResizer::check_owner(Group& group) {
   co_return {};
 }
 
-Task<Result<>> DiskResizer::resize_disk(Group& group, std::string disk_name, uint64_t size) {
+Task<Result<>> DiskResizer::resize_disk(Group& group, std::string disk_name, uint64_t size, CommandAttempt& attempt) {
   Disk& disk = inventory_.disks.at(disk_name);
   if (size < disk.record.volume().size()) {
     co_return make_error(ErrorCode::kInvalidArgument, "disk {} cannot shrink: size={} current_size={}",
@@ -57,19 +56,21 @@ Task<Result<>> DiskResizer::resize_disk(Group& group, std::string disk_name, uin
     }
     CO_RETURN_IF_ERROR(co_await reserve_logs(disk, size));
     log_info("resizing a disk: disk={} size={} new_size={}", disk_name, disk.record.volume().size(), size);
+  }
+  {
+    const auto batch = inventory_.begin_batch();
+    attempt.claim_volume(VolumeId(disk.record.volume().id()));
     const auto record = inventory_.edit_record(disk);
-    record_disk_size(*record, size, decode_ids<LogId>(record->reserved_log_ids()));
-    record->clear_reserved_log_ids();
+    if (size > record->volume().size()) {
+      record_disk_size(*record, size, decode_ids<LogId>(record->reserved_log_ids()));
+      record->clear_reserved_log_ids();
+    }
     record->set_is_resizing(true);
-  } else {
-    inventory_.edit_record(disk)->set_is_resizing(true);
   }
   if (const Result<> application = co_await apply_size(group, disk); !application) {
     pending_resizes_.enqueue(LogId(disk.record.volume().log_ids(0)));
-    co_return make_error(
-        ErrorCode::kFailedPrecondition,
-        "the new size of disk {} is recorded, and the controller keeps trying to apply it: {}", disk_name,
-        application.error().message);
+    co_return make_error(ErrorCode::kPending, "the new size of disk {} is recorded, but not applied yet: {}",
+                         disk_name, application.error().message);
   }
   co_return {};
 }
@@ -102,9 +103,7 @@ Task<Result<>> DiskResizer::apply_size(Group& group, Disk& disk) {
     wire::ResizeDiskRequest request;
     *request.mutable_layout() = build_group_layout(inventory_, group.record);
     request.set_disk_name(disk.record.name());
-    co_await inventory_.sync();
-    CO_RETURN_IF_ERROR(
-        co_await host_client_.call(group.record.owner().host(), wire::kResizeDisk, request, kResizeTimeout));
+    CO_RETURN_IF_ERROR(co_await groups_.call_owner(group, wire::kResizeDisk, request, kResizeTimeout));
     co_await groups_.refresh_group(group);
   } else {
     CO_RETURN_IF_ERROR(co_await authority_.force_detachment(group));
@@ -119,6 +118,7 @@ Task<Result<>> DiskResizer::continue_resize(LogId first_log_id) {
     co_return {};
   }
   const std::string disk_name = (*log)->record.disk();
+  // This fails, and is repeated, while the record needs a confirmation.
   CO_ASSIGN_OR_RETURN(const GroupLock group,
                       co_await groups_.lock_group(inventory_.find_disk_group(disk_name)));
   Disk& disk = inventory_.disks.at(disk_name);

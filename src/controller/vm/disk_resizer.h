@@ -1,19 +1,21 @@
 #pragma once
 
+#include "controller/vm/command_runner.h"
 #include "controller/vm/group_manager.h"
 
 namespace handoff::controller {
 
-// Grows disks. A new size is first recorded in etcd, and then applied until that succeeds, also by a later
+// Grows disks. A new size is first recorded in the catalog, and then applied until that succeeds, also by a later
 // leader.
 class DiskResizer {
  public:
-  DiskResizer(const TermContext& context, HostClient& host_client, LogManager& logs,
+  DiskResizer(const TermContext& context, LogManager& logs,
               OwnershipAuthority& authority, GroupManager& groups);
 
   // With the disk's current size, it only repeats the application. Precondition: the caller holds the lock
-  // of `group`, which has the disk.
-  Task<Result<>> resize_disk(Group& group, std::string disk_name, uint64_t size);
+  // of `group`, which has the disk. kPending means that the size is recorded, and that `attempt` has claimed
+  // the volume.
+  Task<Result<>> resize_disk(Group& group, std::string disk_name, uint64_t size, CommandAttempt& attempt);
 
  private:
   Task<Result<>> check_owner(Group& group);
@@ -22,7 +24,6 @@ class DiskResizer {
   Task<Result<>> continue_resize(LogId first_log_id);
 
   Inventory& inventory_;
-  HostClient& host_client_;
   LogManager& logs_;
   OwnershipAuthority& authority_;
   GroupManager& groups_;

@@ -31,11 +31,16 @@ struct Observation {
   wire::GroupStatus status;
 };
 
-Task<bool> has_state(HostClient& host_client, std::string host_name, uint64_t group_id,
+Task<bool> has_state(HostClient& host_client, std::string host_name, GroupId group_id,
                      wire::GroupState state) {
   const auto host_status = co_await host_client.fetch_status(std::move(host_name));
   const wire::GroupStatus* status = host_status ? find_group_status(**host_status, group_id) : nullptr;
   co_return status != nullptr && status->state() == state;
+}
+
+void erase_unanswered_incoming(stored::Group& record, const std::string& host_name) {
+  auto& names = *record.mutable_unanswered_incoming_hosts();
+  names.erase(std::remove(names.begin(), names.end(), host_name), names.end());
 }
 
 }  // namespace
@@ -50,12 +55,13 @@ GroupLock::~GroupLock() {
   }
 }
 
-GroupManager::GroupManager(const TermContext& context, HostClient& host_client, OwnershipAuthority& authority)
-    : context_(context), inventory_(context.inventory), host_client_(host_client), authority_(authority) {}
+GroupManager::GroupManager(const TermContext& context, HostClient& host_client, OwnershipAuthority& authority,
+                           std::function<void(GroupId)> on_vm_lost)
+    : context_(context), inventory_(context.inventory), host_client_(host_client), authority_(authority),
+      on_vm_lost_(std::move(on_vm_lost)) {}
 
-Task<Result<GroupLock>> GroupManager::lock_migrating_group(Result<std::shared_ptr<Group>> group) {
-  CO_RETURN_IF_ERROR(group);
-  GroupLock lock(inventory_, authority_.get_known_ends(), *group, co_await (*group)->mutex.acquire());
+Task<Result<GroupLock>> GroupManager::acquire_lock(std::shared_ptr<Group> group) {
+  GroupLock lock(inventory_, authority_.get_known_ends(), group, co_await group->mutex.acquire());
   if (lock->is_erased) {
     co_return make_error(ErrorCode::kNotFound, "a concurrent command deleted or reassigned {} {}",
                          lock->get_kind(), lock->get_name());
@@ -64,10 +70,10 @@ Task<Result<GroupLock>> GroupManager::lock_migrating_group(Result<std::shared_pt
   co_return std::move(lock);
 }
 
-Task<Result<GroupLock>> GroupManager::lock_group(Result<std::shared_ptr<Group>> group,
+Task<Result<GroupLock>> GroupManager::lock_migrating_group(Result<std::shared_ptr<Group>> group,
                                                  std::optional<Duration> timeout) {
   CO_RETURN_IF_ERROR(group);
-  Task<Result<GroupLock>> acquisition = lock_migrating_group(group);
+  Task<Result<GroupLock>> acquisition = acquire_lock(*group);
   if (timeout && (*group)->is_locked()) {
     acquisition = run_with_timeout(std::move(acquisition), *timeout, "the wait");
   }
@@ -78,7 +84,12 @@ Task<Result<GroupLock>> GroupManager::lock_group(Result<std::shared_ptr<Group>> 
                          "command had no effect",
                          (*group)->get_kind(), (*group)->get_name());
   }
-  CO_ASSIGN_OR_RETURN(GroupLock lock, std::move(result));
+  co_return std::move(result);
+}
+
+Task<Result<GroupLock>> GroupManager::lock_group(Result<std::shared_ptr<Group>> group,
+                                                 std::optional<Duration> timeout) {
+  CO_ASSIGN_OR_RETURN(GroupLock lock, co_await lock_migrating_group(std::move(group), timeout));
   if (lock->migration) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "{} {} is migrating from host {} to host {}: migration_id={}", lock->get_kind(),
@@ -98,19 +109,13 @@ Task<std::optional<wire::GroupStatus>> GroupManager::refresh_group(Group& group)
   }
   const auto host_statuses = co_await collect_results(std::move(fetches));
 
-<<<<<<< released
   // An owner that reacquires reports its new epoch before that record, which withdraws an open, has
   // committed.
   const bool is_epoch_unconfirmed =
       group.record.has_owner() &&
       (has_outstanding_open(group.record) || !group.record.opening_host().empty()) &&
-      !co_await authority_.has_later_record(group, group.record.max_open_epoch());
-  const std::string previous_record = group.record.SerializeAsString();
-||||||| 3101ec1
-  const std::string previous_record = group.record.SerializeAsString();
-=======
+      !co_await authority_.has_later_record(group, Epoch(group.record.max_open_epoch()));
   const bool had_owner = group.record.has_owner();
->>>>>>> f59c5a9
   std::vector<Observation> owners;
   std::optional<wire::GroupStatus> owner_status;
   {
@@ -134,36 +139,20 @@ Task<std::optional<wire::GroupStatus>> GroupManager::refresh_group(Group& group)
     std::ranges::sort(owners, {}, [](const Observation& owner) { return owner.status.epoch(); });
     if (!owners.empty() && owners.back().status.epoch() >= group.record.epoch()) {
       owner_status = owners.back().status;
+      if (is_epoch_unconfirmed && owners.back().host_name == record->owner().host()) {
+        owner_status->set_epoch(record->epoch());
+      }
       record_owner(*record, owners.back().host_name, *owner_status);
+      record->clear_unanswered_stop_epoch();
       owners.pop_back();
     }
   }
-<<<<<<< released
-  std::ranges::sort(owners, {}, [](const Observation& owner) { return owner.status.epoch(); });
-  std::optional<wire::GroupStatus> owner_status;
-  if (!owners.empty() && owners.back().status.epoch() >= group.record.epoch()) {
-    owner_status = owners.back().status;
-    if (is_epoch_unconfirmed && owners.back().host_name == group.record.owner().host()) {
-      owner_status->set_epoch(group.record.epoch());
-    }
-    record_owner(group.record, owners.back().host_name, *owner_status);
-    group.record.clear_unanswered_stop_epoch();
-    owners.pop_back();
-||||||| 3101ec1
-  std::ranges::sort(owners, {}, [](const Observation& owner) { return owner.status.epoch(); });
-  std::optional<wire::GroupStatus> owner_status;
-  if (!owners.empty() && owners.back().status.epoch() >= group.record.epoch()) {
-    owner_status = owners.back().status;
-    record_owner(group.record, owners.back().host_name, *owner_status);
-    owners.pop_back();
-=======
 
   if (owner_status && owner_status->domain_digest() != group.record.vm().qemu().domain().digest()) {
     if (const Result<> fetched = co_await fetch_domain(group); !fetched) {
       log_warning("cannot record a changed domain: vm={} error={}", group.get_name(),
                   fetched.error().message);
     }
->>>>>>> f59c5a9
   }
   if (had_owner && !group.record.has_owner() && group.record.should_run()) {
     on_vm_lost_(group.get_id());
@@ -181,16 +170,14 @@ Task<std::optional<wire::GroupStatus>> GroupManager::refresh_group(Group& group)
   co_return owner_status;
 }
 
-<<<<<<< released
 Task<Result<wire::GroupStatus>> GroupManager::confirm_owner(Group& group) {
-  stored::Group& record = group.record;
+  const stored::Group& record = group.record;
   const std::string host_name = record.owner().host();
   if (!record.opening_host().empty()) {
-    record_absence(record, std::string(record.opening_host()));
-    inventory_.save_group(group);
+    record_absence(*inventory_.edit_record(group), std::string(record.opening_host()));
   }
   for (const TimePoint deadline = get_time() + kReacquisitionTimeout;;) {
-    const uint64_t min_epoch = has_outstanding_open(record) ? record.max_open_epoch() + 1 : 0;
+    const Epoch min_epoch{has_outstanding_open(record) ? record.max_open_epoch() + 1 : 0};
     CO_RETURN_IF_ERROR(co_await host_client_.fence_group(group, host_name, min_epoch));
     const std::optional<wire::GroupStatus> status = co_await refresh_group(group);
     if (!status || record.owner().host() != host_name) {
@@ -211,7 +198,7 @@ Task<Result<wire::GroupStatus>> GroupManager::confirm_owner(Group& group) {
 
 Task<bool> GroupManager::withdraw_close(Group& group) {
   const std::string host_name = group.record.owner().host();
-  if (!co_await host_client_.fence_group(group, host_name, /*min_epoch=*/0)) {
+  if (!co_await host_client_.fence_group(group, host_name, /*min_epoch=*/Epoch())) {
     co_return false;
   }
   const auto host_status = co_await host_client_.fetch_status(host_name);
@@ -224,19 +211,42 @@ Task<bool> GroupManager::withdraw_open(Group& group, std::string host_name, bool
   if (record.has_owner() && !is_incoming) {
     co_return record.owner().host() != host_name&& co_await confirm_owner(group);
   }
-  if (!co_await host_client_.fence_group(group, host_name, /*min_epoch=*/0)) {
+  if (!co_await host_client_.fence_group(group, host_name, /*min_epoch=*/Epoch())) {
     co_return false;
   }
   const auto host_status = co_await host_client_.fetch_status(host_name);
   if (!host_status || find_group_status(**host_status, group.get_id()) != nullptr) {
     co_return false;
   }
-  // The open's record may be what has ended the last owner.
-  if (record.is_abandoned() && !is_incoming) {
-    const Result<uint64_t> owner_epoch = co_await authority_.read_owner_epoch(group);
-    co_return owner_epoch && *owner_epoch <= record.epoch();
+  erase_unanswered_incoming(*inventory_.edit_if_changed(group), host_name);
+  co_return is_incoming || !co_await may_have_ended_owner(group);
+}
+
+Task<Result<>> GroupManager::withdraw_open_of_deleted_host(Group& group, std::string host_name,
+                                                           bool is_incoming) {
+  erase_unanswered_incoming(*inventory_.edit_if_changed(group), host_name);
+  if (is_incoming || !group.record.has_unanswered_open()) {
+    co_return {};
   }
-  co_return true;
+  if (group.record.has_owner()) {
+    CO_RETURN_IF_ERROR(co_await confirm_owner(group));
+    co_return {};
+  }
+  if (co_await may_have_ended_owner(group)) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the deleted host {} may have taken {} {} over; detach it, or attach it elsewhere",
+                         host_name, group.get_kind(), group.get_name());
+  }
+  co_return co_await authority_.force_detachment(group);
+}
+
+// Whether the ownership record of an unanswered open may be what has ended the last owner.
+Task<bool> GroupManager::may_have_ended_owner(Group& group) {
+  if (!group.record.is_abandoned()) {
+    co_return false;
+  }
+  const Result<Epoch> owner_epoch = co_await authority_.read_owner_epoch(group);
+  co_return !owner_epoch || *owner_epoch > group.record.epoch();
 }
 
 Task<> GroupManager::resolve_unanswered_open(Group& group) {
@@ -246,12 +256,10 @@ Task<> GroupManager::resolve_unanswered_open(Group& group) {
   } else if (record.has_vm() && record.has_owner() && record.opening_host().empty()) {
     // The owner's next report repeats this, or shows the new epoch.
     std::ignore =
-        co_await host_client_.fence_group(group, record.owner().host(), record.max_open_epoch() + 1);
+        co_await host_client_.fence_group(group, record.owner().host(), Epoch(record.max_open_epoch() + 1));
   }
 }
 
-||||||| 3101ec1
-=======
 Task<Result<>> GroupManager::fetch_domain(Group& group) {
   const std::string host_name = group.record.owner().host();
   wire::DescribeGroupRequest request;
@@ -287,18 +295,14 @@ Result<> GroupManager::record_domain(Group& group, const wire::VmSpec& reported)
 
 Task<Result<>> GroupManager::send_disks(Group& group, stored::Group record) {
   const std::string host_name = group.record.owner().host();
-  CO_RETURN_IF_ERROR(co_await authority_.create_missing_logs(group));
   wire::ReplaceDisksRequest request;
   *request.mutable_layout() = build_group_layout(inventory_, record);
-  co_await inventory_.sync();
-  CO_ASSIGN_OR_RETURN(const auto status,
-                      co_await host_client_.call(host_name, wire::kReplaceDisks, request, kOpenTimeout));
+  CO_ASSIGN_OR_RETURN(const auto status, co_await call_owner(group, wire::kReplaceDisks, request, kOpenTimeout));
   CO_RETURN_IF_ERROR(check_message_size(status));
   record_owner(*inventory_.edit_record(group), host_name, status);
   co_return {};
 }
 
->>>>>>> f59c5a9
 Task<Result<wire::GroupStatus>> GroupManager::send_open(Group& group, std::string host_name,
                                                         wire::OpenMode mode) {
   if (const Result<> deletion = co_await authority_.resume_deletion(group); !deletion) {
@@ -344,7 +348,7 @@ Task<Result<wire::GroupStatus>> GroupManager::send_open(Group& group, std::strin
   }
   if (request.has_max_owner_epoch()) {
     // It is stored with the request's generation. A new ownership log starts above the group's epoch.
-    group.record.set_max_open_epoch(
+    Inventory::edit_without_saving(group).set_max_open_epoch(
         std::max({group.record.max_open_epoch(), group.record.epoch(), request.max_owner_epoch()}));
   }
   co_return co_await wait_for_open(group, host, std::move(request));
@@ -417,45 +421,41 @@ Task<Result<wire::GroupStatus>> GroupManager::open_group(Group& group, std::stri
     co_return make_error(ErrorCode::kFailedPrecondition, "vm {} is on host {}, which reports again",
                          group.get_name(), (*owner)->get_name());
   }
+  const bool had_unanswered_incoming = contains_value(group.record.unanswered_incoming_hosts(), host_name);
   if (const auto record = inventory_.edit_record(group); is_incoming) {
     record_incoming(*record, host_name, {});
-  } else {
-<<<<<<< released
-    if (!group.record.opening_host().empty()) {
-      record_absence(group.record, std::string(group.record.opening_host()));
+    if (!had_unanswered_incoming) {
+      record->add_unanswered_incoming_hosts(host_name);
     }
-    group.record.set_opening_host(host_name);
-||||||| 3101ec1
-    group.record.set_opening_host(host_name);
-=======
+  } else {
+    if (!record->opening_host().empty()) {
+      record_absence(*record, std::string(record->opening_host()));
+    }
     record->set_opening_host(host_name);
     assign_missing_uuid(*record, inventory_.cluster.cluster_id());
->>>>>>> f59c5a9
   }
 
   auto status = co_await send_open(group, host_name, mode);
   if (status) {
     log_info("group opened: {}={} host={} mode={} epoch={}", group.get_kind(), group.get_name(), host_name,
              wire::get_enum_name(mode), status->epoch());
-<<<<<<< released
-    (is_incoming ? record_incoming : record_owner)(group.record, host_name, *status);
+    const auto record = inventory_.edit_record(group);
+    (is_incoming ? record_incoming : record_owner)(*record, host_name, *status);
+    erase_unanswered_incoming(*record, host_name);
   } else if (status.error().code == ErrorCode::kPending) {
-||||||| 3101ec1
-    (is_incoming ? record_incoming : record_owner)(group.record, host_name, *status);
-  } else if (is_transient(status.error())) {
-=======
-    (is_incoming ? record_incoming : record_owner)(*inventory_.edit_record(group), host_name, *status);
-  } else if (is_transient(status.error())) {
->>>>>>> f59c5a9
     const auto owner_status = co_await refresh_group(group);
     if (owner_status && group.record.owner().host() == host_name) {
       status = *owner_status;
     } else if (group.record.opening_host() == host_name) {
-      record_absence(group.record, host_name);
+      record_absence(Inventory::edit_without_saving(group), host_name);
     }
     inventory_.save_pending_changes(group);
   } else if (is_incoming) {
-    record_absence(*inventory_.edit_record(group), host_name);
+    const auto record = inventory_.edit_record(group);
+    record_absence(*record, host_name);
+    if (!had_unanswered_incoming) {
+      erase_unanswered_incoming(*record, host_name);
+    }
   } else {
     inventory_.edit_record(group)->clear_opening_host();
   }
@@ -463,6 +463,13 @@ Task<Result<wire::GroupStatus>> GroupManager::open_group(Group& group, std::stri
 }
 
 Result<std::string> GroupManager::select_start_host(const Group& group) const {
+  if (group.record.is_preferred_host_required()) {
+    const auto host = inventory_.find_host(group.record.preferred_host());
+    // A domain that is being adopted runs there without a run lease.
+    if (group.record.vm().qemu().has_domain() || (host && !(*host)->is_timed_out)) {
+      return group.record.preferred_host();
+    }
+  }
   if (const Result<> portable = check_vm_is_portable(group.record); !portable) {
     const auto host = inventory_.find_host(group.record.vm().qemu().domain().host_name());
     return host && (*host)->is_reporting() ? Result<std::string>((*host)->get_name())
@@ -495,9 +502,9 @@ Task<Result<wire::OpenMode>> GroupManager::select_start_mode(Group& group, Start
   CO_ASSIGN_OR_RETURN(const wire::OpenMode mode, co_await authority_.select_open_mode(group, lease_timeout));
   if (cause == StartCause::kReconciliation && mode == wire::OPEN_MODE_ACQUIRE && group.record.epoch() != 0 &&
       group.record.unanswered_stop_epoch() == group.record.epoch()) {
-    group.record.set_should_run(false);
-    record_detachment(group.record);
-    inventory_.save_group(group);
+    const auto record = inventory_.edit_record(group);
+    record->set_should_run(false);
+    record_detachment(*record);
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "host {} completed a stop of vm {} whose answer was lost", group.record.last_host(),
                          group.get_name());
@@ -513,6 +520,9 @@ Task<Result<wire::OpenMode>> GroupManager::select_start_mode(Group& group, Start
 }
 
 Task<Result<>> GroupManager::start_vm(Group& group, std::string host_name, StartCause cause) {
+  if (group.record.is_releasing()) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "vm {} is being released", group.get_name());
+  }
   if (cause == StartCause::kCommand && group.record.vm().qemu().domain().is_persistent()) {
     // The record suffices if that host is down.
     std::ignore = co_await fetch_stopped_domain(group);
@@ -574,7 +584,7 @@ Task<Result<wire::CloseGroupResponse>> GroupManager::send_close(Group& group, st
   const auto is_silence_too_long = [&] {
     return get_time() >= std::min(deadline, activity_time) + (is_owner ? kUnansweredCloseTimeout : 0s);
   };
-  std::map<uint64_t, wire::Position> positions;
+  std::map<LogId, wire::Position> positions;
   for (TimePoint probe_time = start_time + kCloseProgressInterval;;) {
     const wire::HostStatusId known_status = host->known_status;
     bool is_answered = false;
@@ -628,34 +638,18 @@ Task<Result<wire::CloseGroupResponse>> GroupManager::send_close(Group& group, st
 }
 
 Task<Result<>> GroupManager::close_on_host(Group& group, std::string host_name, bool discard_if_full) {
-<<<<<<< released
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await send_close(group, host_name, kCloseTimeout, discard_if_full));
-  const bool was_owner = group.record.owner().host() == host_name;
-  if (was_owner) {
-    record_detachment(group.record);
-    group.reason.clear();
-||||||| 3101ec1
-  CO_RETURN_IF_ERROR(co_await send_close(group, host_name, kCloseTimeout, discard_if_full));
-  if (group.record.owner().host() == host_name) {
-    record_detachment(group.record);
-=======
-  CO_RETURN_IF_ERROR(co_await send_close(group, host_name, kCloseTimeout, discard_if_full));
-  const auto record = inventory_.edit_record(group);
-  if (record->owner().host() == host_name) {
-    record_detachment(*record);
->>>>>>> f59c5a9
+  {
+    const auto record = inventory_.edit_record(group);
+    if (record->owner().host() == host_name) {
+      record_detachment(*record);
+      group.reason.clear();
   }
-<<<<<<< released
-  record_absence(group.record, host_name);
-  inventory_.save_group(group);
+    record_absence(*record, host_name);
+    erase_unanswered_incoming(*record, host_name);
+  }
   authority_.get_known_ends().end_ownership(group, response.final_positions());
-||||||| 3101ec1
-  record_absence(group.record, host_name);
-  inventory_.save_group(group);
-=======
-  record_absence(*record, host_name);
->>>>>>> f59c5a9
   co_return {};
 }
 
@@ -721,18 +715,28 @@ Result<std::shared_ptr<Group>> GroupManager::merge_groups(stored::Group record) 
   return inventory_.add_group(std::move(record));
 }
 
-void GroupManager::add_disk(Group& group, Group& standalone) {
+Task<Result<>> GroupManager::add_disk(Group& group, Group& standalone, std::function<void()> on_added) {
+  const std::string disk_name = standalone.get_name();
+  CO_RETURN_IF_ERROR(co_await authority_.delete_ownership_log(standalone));
+  if (group.record.has_owner()) {
+    // Every later layout of the group has the disk, also that of a migration, and lets an owner append to it.
+    CO_RETURN_IF_ERROR(co_await authority_.create_data_logs(standalone));
+    CO_RETURN_IF_ERROR(co_await authority_.get_known_ends().begin_ownership(standalone));
+  }
   const auto batch = inventory_.begin_batch();
-  const auto record = inventory_.edit_record(group);
-  record->add_disks(standalone.get_name());
   inventory_.erase_group(standalone);
+  inventory_.edit_record(group)->add_disks(disk_name);
+  on_added();
+  co_return {};
 }
 
 void GroupManager::remove_disk(Group& group, const std::string& disk_name) {
   const auto batch = inventory_.begin_batch();
-  inventory_.edit_record(group)->mutable_disks()->erase(
-      std::find(group.record.disks().begin(), group.record.disks().end(), disk_name));
+  erase_disk_name(*inventory_.edit_record(group), disk_name);
   add_standalone_group(disk_name);
+  Disk& disk = inventory_.disks.at(disk_name);
+  inventory_.edit_record(disk)->set_released_epoch(std::max(disk.record.released_epoch(), group.record.epoch()));
+  authority_.get_known_ends().request_probe(*inventory_.groups.at(disk.group_id));
 }
 
 void GroupManager::split_group(Group& group) {

@@ -29,6 +29,11 @@ class GroupLock {
 // A command waits for a lease to expire, and not for the TakeoverGate's grace periods.
 enum class StartCause { kCommand, kReconciliation };
 
+// Precondition: `record` has the disk.
+inline void erase_disk_name(stored::Group& record, const std::string& disk_name) {
+  record.mutable_disks()->erase(std::find(record.disks().begin(), record.disks().end(), disk_name));
+}
+
 // Opens and closes groups on hosts. Every method that takes a Group& requires its lock.
 class GroupManager {
  public:
@@ -42,7 +47,7 @@ class GroupManager {
   Task<Result<GroupLock>> lock_group(Result<std::shared_ptr<Group>> group,
                                      std::optional<Duration> timeout = std::nullopt);
   // Also locks a migrating group. The caller must end the migration before it commands a host.
-  Task<Result<GroupLock>> lock_migrating_group(Result<std::shared_ptr<Group>> group);
+  Task<Result<GroupLock>> lock_migrating_group(Result<std::shared_ptr<Group>> group, std::optional<Duration> timeout = std::nullopt);
 
   // Updates the record from fresh statuses of the hosts that may have the group: the highest epoch wins.
   // Returns the owner's status, if it answered. The group's migration may call this without the lock.
@@ -56,6 +61,8 @@ class GroupManager {
   Task<bool> withdraw_close(Group& group);
   // Whether the unanswered opens that went to host_name have had no effect, and never will.
   Task<bool> withdraw_open(Group& group, std::string host_name, bool is_incoming);
+  // Likewise for a deleted host, which may only be paused. The error says why an open may have an effect.
+  Task<Result<>> withdraw_open_of_deleted_host(Group& group, std::string host_name, bool is_incoming);
 
   // Checks the host and reserves its capacity before the first suspension. kPending means that the request
   // may still take effect, until the ownership log has a later record. It has none after any other error.
@@ -64,7 +71,19 @@ class GroupManager {
   // others if that fails. kPending is that of open_group.
   Task<Result<>> start_vm(Group& group, std::string host_name, StartCause cause);
 
-  // Gives the group's owner the disks of `record`, and records its new epoch.
+  // Sends `request` to the group's owner, with a new generation. kPending means that it may still take effect.
+  template <typename Request, typename Response>
+  Task<Result<Response>> call_owner(Group& group, const rpc::Method<Request, Response>& method,
+                                    std::type_identity_t<Request> request, Duration timeout) {
+    bool has_answer = false;
+    Result<Response> response = co_await host_client_.call_group(group, group.record.owner().host(), method,
+                                                                 std::move(request), timeout, &has_answer);
+    if (!response && (!has_answer || is_transient(response.error()))) {
+      response.error().code = ErrorCode::kPending;
+    }
+    co_return response;
+  }
+  // Gives the group's owner the disks of `record`, and records its new epoch. kPending is that of call_owner.
   Task<Result<>> send_disks(Group& group, stored::Group record);
 
   Task<Result<>> close_on_host(Group& group, std::string host_name, bool discard_if_full = false);
@@ -83,14 +102,17 @@ class GroupManager {
   // Replaces the standalone groups of record.disks by `record`. Fails unless their ownership logs are
   // deleted.
   Result<std::shared_ptr<Group>> merge_groups(stored::Group record);
-  // Both change only the records of an adopted domain. Precondition: the standalone group's ownership log is
-  // deleted.
-  void add_disk(Group& group, Group& standalone);
+  // Moves a detached disk into the record of an adopted domain, and calls on_added in the same batch. It sends
+  // nothing to the domain's host. After a failure the disk is still standalone.
+  Task<Result<>> add_disk(Group& group, Group& standalone, std::function<void()> on_added);
+  // Makes the disk standalone. Precondition: the group's epoch has started without the disk, or has ended.
   void remove_disk(Group& group, const std::string& disk_name);
   // Replaces the group by one group for each disk. Precondition: its ownership log is deleted.
   void split_group(Group& group);
 
  private:
+  Task<Result<GroupLock>> acquire_lock(std::shared_ptr<Group> group);
+  Task<bool> may_have_ended_owner(Group& group);
   Task<Result<>> fetch_domain(Group& group);
   Task<Result<>> fetch_stopped_domain(Group& group);
   Result<> record_domain(Group& group, const wire::VmSpec& reported);

@@ -19,10 +19,10 @@ constexpr Duration kStorageTimeout = 30s;
 // record lacks. A disk gets another ownership log only after the deletion of the previous one.
 Task<Result<>> OwnershipAuthority::check_record_is_current(Group& group, const LogSearch& search) {
   const bool has_log = has_ownership_log(inventory_, group.record) && !is_deletion_started(group);
-  std::vector<uint64_t> log_ids;
+  std::vector<LogId> log_ids;
   for (const std::string& disk_name : group.record.disks()) {
     const stored::Volume& volume = inventory_.disks.at(disk_name).record.volume();
-    log_ids.push_back(volume.log_ids(0));
+    log_ids.push_back(LogId(volume.log_ids(0)));
     for (const auto& [log_id, log] : search.logs) {
       if (log.label.has_group() && contains_value(log.label.volume_ids(), volume.id())) {
         co_return make_error(
@@ -34,10 +34,10 @@ Task<Result<>> OwnershipAuthority::check_record_is_current(Group& group, const L
     }
   }
   if (has_log) {
-    log_ids.push_back(group.record.ownership_log_id());
+    log_ids.push_back(LogId(group.record.ownership_log_id()));
   }
   bool has_later_owner = false;
-  for (const uint64_t log_id : log_ids) {
+  for (const LogId log_id : log_ids) {
     if (co_await has_tombstone(context_, log_id)) {
       co_return make_error(ErrorCode::kFailedPrecondition, "storage has deleted log {} of {} {}", log_id,
                            group.get_kind(), group.get_name());
@@ -63,12 +63,12 @@ Task<Result<>> OwnershipAuthority::check_record_is_current(Group& group, const L
 Task<Result<>> OwnershipAuthority::check_disks_are_lost(const Group& group, Error probe_error) {
   for (const std::string& disk_name : group.record.disks()) {
     const wire::LogLayout layout =
-        build_log_layout(inventory_, inventory_.disks.at(disk_name).record.volume().log_ids(0));
+        build_log_layout(inventory_, LogId(inventory_.disks.at(disk_name).record.volume().log_ids(0)));
     const repair::ReplicaCaller caller(context_.clients, layout);
     const repair::ReplicaReplies replies = co_await caller.probe_servers(layout.membership());
     const auto may_vote = [&](const wire::StorageServer& member) {
       const repair::ReplicaReply& reply = repair::find_reply(replies, member);
-      const auto server = inventory_.servers.find(member.server_id());
+      const auto server = inventory_.servers.find(ServerId(member.server_id()));
       return reply.is_ok() ||
              (!reply.response && server != inventory_.servers.end() && !server->second.is_lost);
     };
@@ -94,22 +94,12 @@ Task<Result<>> OwnershipAuthority::check_disks_are_unused(Group& group) {
   co_return {};
 }
 
+Task<Result<>> OwnershipAuthority::create_data_logs(const Group& group) {
+  return logs_.create_logs(list_data_log_ids(inventory_, group.record));
+}
+
 Task<Result<>> OwnershipAuthority::create_missing_logs(Group& group) {
-<<<<<<< released
-  std::vector<uint64_t> log_ids = list_data_log_ids(inventory_, group.record);
-||||||| 3101ec1
-  std::vector<uint64_t> log_ids;
-  for (const std::string& disk_name : group.record.disks()) {
-    const auto& disk_log_ids = inventory_.disks.at(disk_name).record.volume().log_ids();
-    log_ids.insert(log_ids.end(), disk_log_ids.begin(), disk_log_ids.end());
-  }
-=======
-  std::vector<LogId> log_ids;
-  for (const std::string& disk_name : group.record.disks()) {
-    const auto& disk_log_ids = inventory_.disks.at(disk_name).record.volume().log_ids();
-    std::ranges::copy(decode_ids<LogId>(disk_log_ids), std::back_inserter(log_ids));
-  }
->>>>>>> f59c5a9
+  std::vector<LogId> log_ids = list_data_log_ids(inventory_, group.record);
   if (!has_ownership_log(inventory_, group.record)) {
     CO_RETURN_IF_ERROR(co_await logs_.create_logs(log_ids));
     const auto batch = inventory_.begin_batch();
@@ -134,38 +124,14 @@ Task<Result<OwnershipAuthority::LeaseState>> OwnershipAuthority::probe_leases(Gr
   const auto replies = co_await logs_.probe_log(log_id);
   if (!replies && replies.error().code == ErrorCode::kNotFound) {
     CO_RETURN_IF_ERROR(co_await logs_.delete_log_at_quorum(log_id));
-<<<<<<< released
     co_return LeaseState{.is_detached = true};
-||||||| 3101ec1
-    if (is_expected) {
-      co_return LeaseState{.is_detached = true};
-    }
-    record_detachment(group.record);
-    group.record.set_should_run(false);
-    inventory_.save_group(group);
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "the ownership log of {} {} was deleted after the etcd "
-                         "backup was made; repeat the command if no other VM uses the disks",
-                         group.get_kind(), group.get_name());
-=======
-    if (is_expected) {
-      co_return LeaseState{.is_detached = true};
-    }
-    const auto record = inventory_.edit_record(group);
-    record_detachment(*record);
-    record->set_should_run(false);
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "the ownership log of {} {} was deleted after the etcd "
-                         "backup was made; repeat the command if no other VM uses the disks",
-                         group.get_kind(), group.get_name());
->>>>>>> f59c5a9
   }
   CO_RETURN_IF_ERROR(creation);
   CO_RETURN_IF_ERROR(replies);
   co_return parse_leases(log_id, *replies);
 }
 
-OwnershipAuthority::LeaseState OwnershipAuthority::parse_leases(uint64_t log_id,
+OwnershipAuthority::LeaseState OwnershipAuthority::parse_leases(LogId log_id,
                                                                 const repair::ReplicaReplies& replies) const {
   LeaseState leases{.promised_epoch = repair::get_max_promised_epoch(replies),
                     .owner_epoch = repair::get_most_advanced_position(replies).epoch};
@@ -176,20 +142,14 @@ OwnershipAuthority::LeaseState OwnershipAuthority::parse_leases(uint64_t log_id,
       wire::OwnershipRecord ownership;
       leases.is_detached =
           ownership.ParseFromString(state.metadata()) && ownership.state() == wire::OWNERSHIP_STATE_DETACHED;
-<<<<<<< released
-||||||| 3101ec1
-      leases.is_vm_stopped = ownership.is_vm_stopped();
-=======
-      leases.is_vm_stopped = ownership.is_vm_stopped();
       leases.is_pinned = ownership.is_pinned();
->>>>>>> f59c5a9
       leases.owner_name = ownership.host_name();
     }
     if (state.previous_leases_remaining_ns() > 0) {
       leases.holders.try_emplace("");
     }
     if (state.lease_remaining_ns() > 0) {
-      leases.holders[state.holder().host_name()].insert(state.holder().incarnation());
+      leases.holders[state.holder().host_name()].insert(Incarnation(state.holder().incarnation()));
     } else {
       expired_server_ids.push_back(ServerId(reply.server.server_id()));
     }
@@ -212,16 +172,16 @@ Task<Result<Epoch>> OwnershipAuthority::read_owner_epoch(Group& group) {
 }
 
 Task<bool> OwnershipAuthority::update_positions(const Group& group,
-                                                std::map<uint64_t, wire::Position>& positions) {
-  const std::vector<uint64_t> log_ids = list_data_log_ids(inventory_, group.record);
+                                                std::map<LogId, wire::Position>& positions) {
+  const std::vector<LogId> log_ids = list_data_log_ids(inventory_, group.record);
   std::vector<Task<Result<repair::ReplicaReplies>>> probes;
   probes.reserve(log_ids.size());
-  for (const uint64_t log_id : log_ids) {
+  for (const LogId log_id : log_ids) {
     probes.push_back(logs_.probe_log(log_id));
   }
   bool has_risen = false;
   for (size_t index = 0; const auto& replies : co_await collect_results(std::move(probes))) {
-    const uint64_t log_id = log_ids[index++];
+    const LogId log_id = log_ids[index++];
     if (replies) {
       const wire::Position position = repair::get_most_advanced_position(*replies);
       wire::Position& known_position = positions.try_emplace(log_id, position).first->second;
@@ -233,7 +193,7 @@ Task<bool> OwnershipAuthority::update_positions(const Group& group,
 }
 
 Task<Result<std::set<std::string>>> OwnershipAuthority::list_lease_holders(const Group& group) {
-  const uint64_t log_id = group.record.ownership_log_id();
+  const LogId log_id{group.record.ownership_log_id()};
   CO_ASSIGN_OR_RETURN(const auto replies, co_await logs_.probe_log(log_id));
   CO_RETURN_IF_ERROR(logs_.find_live_log(log_id));
   std::set<std::string> names;
@@ -243,8 +203,8 @@ Task<Result<std::set<std::string>>> OwnershipAuthority::list_lease_holders(const
   co_return names;
 }
 
-Task<bool> OwnershipAuthority::has_later_record(const Group& group, uint64_t epoch) {
-  const uint64_t log_id = group.record.ownership_log_id();
+Task<bool> OwnershipAuthority::has_later_record(const Group& group, Epoch epoch) {
+  const LogId log_id{group.record.ownership_log_id()};
   const auto replies = co_await logs_.probe_log(log_id);
   const auto is_later = [&](const wire::StorageServer& server) {
     return std::ranges::any_of(*replies, [&](const repair::ReplicaReply& reply) {
@@ -255,8 +215,8 @@ Task<bool> OwnershipAuthority::has_later_record(const Group& group, uint64_t epo
       wire::has_quorum(build_log_layout(inventory_, log_id).membership(), is_later);
 }
 
-Task<bool> OwnershipAuthority::has_committed_resumption(const Group& group, uint64_t migration_id) {
-  const auto replies = co_await logs_.probe_log(group.record.ownership_log_id());
+Task<bool> OwnershipAuthority::has_committed_resumption(const Group& group, MigrationId migration_id) {
+  const auto replies = co_await logs_.probe_log(LogId(group.record.ownership_log_id()));
   co_return replies&& std::ranges::any_of(*replies, [&](const repair::ReplicaReply& reply) {
     const wire::ReplicaState& state = reply.response->state();
     wire::OwnershipRecord record;
@@ -295,7 +255,7 @@ Task<Result<>> OwnershipAuthority::check_takeover(Group& group, wire::OpenMode m
     }
   }
   for (const std::string& name : names) {
-    CO_RETURN_IF_ERROR(logs_.find_live_log(group.record.ownership_log_id()));
+    CO_RETURN_IF_ERROR(logs_.find_live_log(LogId(group.record.ownership_log_id())));
     if (const Result<> result = co_await takeover_gate_.check_takeover(group, name, grace_periods); !result) {
       co_return make_error(ErrorCode::kFailedPrecondition, "{}", result.error().message);
     }
@@ -330,7 +290,7 @@ Task<bool> OwnershipAuthority::have_holders_dropped(Group& group, const LeaseSta
     }
     // The lease may be that of another process with the host's name.
     const auto& own_incarnations = (*status)->holder_incarnations();
-    const auto is_own = [&](uint64_t incarnation) {
+    const auto is_own = [&](Incarnation incarnation) {
       return contains_value(own_incarnations, incarnation) ||
              incarnation == context_.storage_pool.get_incarnation();
     };
@@ -381,16 +341,8 @@ Task<Result<wire::OpenMode>> OwnershipAuthority::wait_for_open_mode(Group& group
 Task<Result<std::unique_ptr<ownership::OwnershipGroup>>> OwnershipAuthority::acquire_group(
     Group& group, wire::OpenMode mode) {
   CO_RETURN_IF_ERROR(co_await create_missing_logs(group));
-<<<<<<< released
   CO_ASSIGN_OR_RETURN(wire::GroupLayout layout, co_await get_known_ends().begin_ownership(group));
-  auto ownership = std::make_unique<replication::OwnershipGroup>(context_.storage_pool, std::move(layout));
-||||||| 3101ec1
-  auto ownership = std::make_unique<replication::OwnershipGroup>(
-      context_.storage_pool, build_group_layout(inventory_, group.record));
-=======
-  auto ownership = std::make_unique<ownership::OwnershipGroup>(context_.storage_pool,
-                                                               build_group_layout(inventory_, group.record));
->>>>>>> f59c5a9
+  auto ownership = std::make_unique<ownership::OwnershipGroup>(context_.storage_pool, std::move(layout));
   co_await inventory_.sync();
   CO_RETURN_IF_ERROR(
       co_await run_with_timeout(ownership->acquire_ownership(mode), kStorageTimeout, "log recovery"));
@@ -398,47 +350,30 @@ Task<Result<std::unique_ptr<ownership::OwnershipGroup>>> OwnershipAuthority::acq
 }
 
 Task<> OwnershipAuthority::resolve_expired_open(Group& group) {
-  stored::Group& record = group.record;
+  const stored::Group& record = group.record;
   // A command of the previous leader may be valid until then.
   if (!record.has_unanswered_open() || !record.has_owner() || !record.opening_host().empty() ||
       get_time() < term_start_time_ + wire::kCommandLifetime) {
     co_return;
   }
-  const auto replies = co_await logs_.probe_log(record.ownership_log_id());
+  const auto replies = co_await logs_.probe_log(LogId(record.ownership_log_id()));
   if (replies && repair::get_max_promised_epoch(*replies) == record.epoch()) {
-    record.clear_has_unanswered_open();
-    inventory_.save_record(record);
+    inventory_.edit_record(group)->clear_has_unanswered_open();
   }
-<<<<<<< released
-||||||| 3101ec1
-  group.record.set_should_run(false);
-  group.record.set_epoch(leases.owner_epoch);
-  record_detachment(group.record);
-  inventory_.save_group(group);
-  co_return make_error(ErrorCode::kFailedPrecondition, "vm {} was stopped after the etcd backup was made",
-                       group.get_name());
-=======
-  const auto record = inventory_.edit_record(group);
-  record->set_should_run(false);
-  record->set_epoch(leases.owner_epoch);
-  record_detachment(*record);
-  co_return make_error(ErrorCode::kFailedPrecondition, "vm {} was stopped after the etcd backup was made",
-                       group.get_name());
->>>>>>> f59c5a9
 }
 
 Task<Result<>> OwnershipAuthority::adopt_unknown_detachment(Group& group) {
-  stored::Group& record = group.record;
+  const stored::Group& record = group.record;
   if (!record.is_abandoned() || is_attached(record) || record.has_unanswered_open() ||
       !has_ownership_log(inventory_, record)) {
     co_return {};
   }
-  const auto replies = co_await logs_.probe_log(record.ownership_log_id());
+  const auto replies = co_await logs_.probe_log(LogId(record.ownership_log_id()));
   if (!replies && replies.error().code == ErrorCode::kNotFound) {
     co_return {};
   }
   CO_RETURN_IF_ERROR(replies);
-  const LeaseState leases = parse_leases(record.ownership_log_id(), *replies);
+  const LeaseState leases = parse_leases(LogId(record.ownership_log_id()), *replies);
   if (!leases.is_detached || leases.owner_epoch < record.epoch()) {
     co_return {};
   }
@@ -471,9 +406,8 @@ Task<Result<>> OwnershipAuthority::force_detachment(Group& group, GracePeriods g
   }
   CO_ASSIGN_OR_RETURN(const wire::OpenMode mode, co_await select_detachment_mode(group, grace_periods));
   CO_ASSIGN_OR_RETURN(const auto ownership, co_await acquire_group(group, mode));
-<<<<<<< released
-  const uint64_t epoch = ownership->get_epoch();
-  CO_RETURN_IF_ERROR(co_await run_with_timeout(ownership->detach(), kStorageTimeout, "detachment"));
+  const Epoch epoch = ownership->get_epoch();
+  CO_RETURN_IF_ERROR(co_await run_with_timeout(ownership->detach_disks(), kStorageTimeout, "detachment"));
   if (mode != wire::OPEN_MODE_ACQUIRE && (group.record.has_owner() || group.record.is_abandoned())) {
     group.reason =
         fmt::format("host {} was down, so the unflushed writes may be lost", group.record.last_host());
@@ -482,30 +416,13 @@ Task<Result<>> OwnershipAuthority::force_detachment(Group& group, GracePeriods g
   } else if (group.record.has_owner() || group.record.is_abandoned()) {
     group.reason.clear();
   }
-  group.record.clear_has_unanswered_open();
-  group.record.set_epoch(epoch);
-  record_detachment(group.record);
-  inventory_.save_group(group);
+  {
+    const auto record = inventory_.edit_record(group);
+    record->clear_has_unanswered_open();
+    record->set_epoch(epoch);
+    record_detachment(*record);
+  }
   get_known_ends().end_ownership(group, ownership->get_final_positions());
-||||||| 3101ec1
-  const uint64_t epoch = ownership->get_epoch();
-  const bool is_vm_stopped = group.record.has_vm() && !group.record.should_run();
-  CO_RETURN_IF_ERROR(
-      co_await run_with_timeout(ownership->detach(is_vm_stopped), kStorageTimeout, "detachment"));
-  group.record.clear_has_unrecorded_stop();
-  group.record.set_epoch(epoch);
-  record_detachment(group.record);
-  inventory_.save_group(group);
-=======
-  const Epoch epoch = ownership->get_epoch();
-  const bool is_vm_stopped = group.record.has_vm() && !group.record.should_run();
-  CO_RETURN_IF_ERROR(
-      co_await run_with_timeout(ownership->detach_disks(is_vm_stopped), kStorageTimeout, "detachment"));
-  const auto record = inventory_.edit_record(group);
-  record->clear_has_unrecorded_stop();
-  record->set_epoch(epoch);
-  record_detachment(*record);
->>>>>>> f59c5a9
   co_return {};
 }
 
@@ -520,9 +437,9 @@ Task<Result<>> OwnershipAuthority::delete_ownership_log(Group& group) {
   for (const std::string& disk_name : group.record.disks()) {
     inventory_.edit_record(inventory_.disks.at(disk_name))->set_released_epoch(ownership->get_epoch());
   }
-  CO_RETURN_IF_ERROR(co_await logs_.delete_log_at_quorum(group.record.ownership_log_id()));
+  CO_RETURN_IF_ERROR(co_await logs_.delete_log_at_quorum(LogId(group.record.ownership_log_id())));
   // The deletion raises released_epoch if a delayed command has acquired the group meanwhile.
-  if (inventory_.disks.at(group.record.disks(0)).record.released_epoch() == ownership->get_epoch()) {
+  if (!group.record.disks().empty() && inventory_.disks.at(group.record.disks(0)).record.released_epoch() == ownership->get_epoch()) {
     get_known_ends().end_ownership(group, ownership->list_committed_positions());
   }
   co_return {};

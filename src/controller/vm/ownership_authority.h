@@ -28,6 +28,7 @@ class OwnershipAuthority {
 
   // Allocates and creates the logs that the group lacks.
   Task<Result<>> create_missing_logs(Group& group);
+  Task<Result<>> create_data_logs(const Group& group);
 
   // Fails if the record allows an owner and storage shows a live one. If too few servers answer to show
   // that, it succeeds only for a disk whose first log is lost.

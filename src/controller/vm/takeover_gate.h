@@ -1,7 +1,7 @@
 #pragma once
 
 #include "controller/context/host_client.h"
-#include "controller/host/run_leases.h"
+#include "controller/vm/run_leases.h"
 
 namespace handoff::controller {
 
