@@ -8,7 +8,39 @@ namespace handoff::api {
 
 bool is_recorded_command(std::string_view method_name) {
   // The other changes are a compare-and-swap, or must work while the catalog is read-only.
-  static constexpr std::string_view kNames[] = {"AdoptVm", "AttachDisk", "AttachVmDisk", "CancelDrain", "CancelMigration", "CordonHost", "CreateDisk", "CreateImage", "CreateVm", "DecommissionStorageServer", "DeleteDisk", "DeleteDrain", "DeleteHost", "DeleteImage", "DeleteMigration", "DeleteRollout", "DeleteStorageServer", "DeleteVm", "DetachDisk", "DetachVmDisk", "ImportImage", "MigrateVm", "RebalanceStorage", "RecommissionStorageServer", "ReleaseVm", "ResizeDisk", "SetVmAntiAffinity", "ShutDownVm", "StartDrain", "StartVm", "StopVm", "TransferDisk", "UncordonHost"};
+  static constexpr std::string_view kNames[] = {"AdoptVm",
+                                                "AttachDisk",
+                                                "AttachVmDisk",
+                                                "CancelDrain",
+                                                "CancelMigration",
+                                                "CordonHost",
+                                                "CreateDisk",
+                                                "CreateImage",
+                                                "CreateVm",
+                                                "DecommissionStorageServer",
+                                                "DeleteDisk",
+                                                "DeleteDrain",
+                                                "DeleteHost",
+                                                "DeleteImage",
+                                                "DeleteMigration",
+                                                "DeleteRollout",
+                                                "DeleteStorageServer",
+                                                "DeleteVm",
+                                                "DetachDisk",
+                                                "DetachVmDisk",
+                                                "ImportImage",
+                                                "MigrateVm",
+                                                "RebalanceStorage",
+                                                "RecommissionStorageServer",
+                                                "ReleaseVm",
+                                                "ResizeDisk",
+                                                "SetVmAntiAffinity",
+                                                "ShutDownVm",
+                                                "StartDrain",
+                                                "StartVm",
+                                                "StopVm",
+                                                "TransferDisk",
+                                                "UncordonHost"};
   return std::ranges::count(kNames, method_name) > 0;
 }
 

@@ -1,8 +1,8 @@
 #include "controller/handlers/alert_metrics.h"
 
 #include "api/rollout_state.h"
-#include "controller/state/crash_backoff.h"
 #include "controller/context/vm_state.h"
+#include "controller/state/crash_backoff.h"
 #include "controller/term/term.h"
 
 namespace handoff::controller {

@@ -48,7 +48,7 @@ Task<Result<v1::StoredVolumeList>> list_volumes(LeadershipTerm& term, const wire
 
 Task<Result<v1::StoredVolume>> get_volume(LeadershipTerm& term, const v1::VolumeRequest& request) {
   CO_ASSIGN_OR_RETURN(const StoredVolume volume,
-                      co_await find_stored_volume(term.context, request.volume_id()));
+                      co_await find_stored_volume(term.context, VolumeId(request.volume_id())));
   co_return volume.description;
 }
 

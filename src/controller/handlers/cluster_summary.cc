@@ -1,10 +1,10 @@
 #include "controller/handlers/cluster_summary.h"
 
+#include "controller/context/vm_state.h"
 #include "controller/handlers/catalog_methods.h"
 #include "controller/handlers/damage_status.h"
 #include "controller/handlers/drain_metrics.h"
 #include "controller/handlers/pool_status.h"
-#include "controller/context/vm_state.h"
 #include "controller/term/term.h"
 #include "protocol/enum_names.h"
 

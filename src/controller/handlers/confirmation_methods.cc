@@ -75,7 +75,8 @@ Task<Result<>> check_vm_state_is_current(LeadershipTerm& term, const Group& grou
   if (is_running || !group.record.should_run() || !has_ownership_log(term.inventory, group.record)) {
     co_return {};
   }
-  CO_ASSIGN_OR_RETURN(const auto replies, co_await term.logs.probe_log(LogId(group.record.ownership_log_id())));
+  CO_ASSIGN_OR_RETURN(const auto replies,
+                      co_await term.logs.probe_log(LogId(group.record.ownership_log_id())));
   if (repair::ends_with_detachment(replies)) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "vm {} is recorded as running, but its host has stopped it; --force starts it",

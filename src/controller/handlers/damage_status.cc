@@ -41,7 +41,7 @@ void add_damage_status(const Inventory& inventory, v1::ClusterStatus& status) {
   }
   for (const auto& [server_id, server] : inventory.servers) {
     for (const uint64_t log_id : server.record.status().lost_write_log_ids()) {
-      const auto log = inventory.logs.find(log_id);
+      const auto log = inventory.logs.find(LogId(log_id));
       if (log == inventory.logs.end() || log->second.record.is_deleted() || server.is_retired() ||
           warnings.size() >= 2 * kMaxWarningCount) {
         continue;

@@ -148,13 +148,15 @@ Task<Result<v1::Disk>> resize_disk(LeadershipTerm& term, const v1::ResizeDiskReq
     co_return check_resize_has_ended(term, request.name(), attempt);
   }
   CO_RETURN_IF_ERROR(validate_disk_size(request.size()));
-  CO_ASSIGN_OR_RETURN(const GroupLock group,
-                      co_await term.groups.lock_group(term.inventory.find_disk_group(request.name()), kLockTimeout));
+  CO_ASSIGN_OR_RETURN(
+      const GroupLock group,
+      co_await term.groups.lock_group(term.inventory.find_disk_group(request.name()), kLockTimeout));
   if (!contains_value(group->record.disks(), request.name())) {
     co_return make_error(ErrorCode::kFailedPrecondition, "a concurrent command removed disk {} from vm {}",
                          request.name(), group->get_name());
   }
-  CO_RETURN_IF_ERROR(attempt.check_unclaimed(*group, [](const std::string& scope) { return scope != kPowerButtonScope; }));
+  CO_RETURN_IF_ERROR(
+      attempt.check_unclaimed(*group, [](const std::string& scope) { return scope != kPowerButtonScope; }));
   CO_RETURN_IF_ERROR(co_await term.resizer.resize_disk(*group, request.name(), request.size(), attempt));
   co_return describe_disk(term.inventory, term.inventory.disks.at(request.name()));
 }

@@ -64,7 +64,9 @@ Task<Result<wire::ChangeDomainResponse>> change_domain(LeadershipTerm& term, Gro
 // host a whole layout.
 Task<Result<GroupLock>> lock_for_disk_change(LeadershipTerm& term, const v1::VmDiskRequest& request,
                                              const CommandAttempt& attempt) {
-  CO_ASSIGN_OR_RETURN(GroupLock group, co_await lock_for_command(term, attempt, term.inventory.find_vm(request.name()), kLockTimeout));
+  CO_ASSIGN_OR_RETURN(
+      GroupLock group,
+      co_await lock_for_command(term, attempt, term.inventory.find_vm(request.name()), kLockTimeout));
   CO_RETURN_IF_ERROR(attempt.reject_unless_continuation(co_await check_domain_is_stable(term, *group)));
   if (!attempt.is_continuation()) {
     CO_RETURN_IF_ERROR(attempt.check_unclaimed(*group, [&](const std::string& scope) {
@@ -92,8 +94,8 @@ Result<> check_not_in_definition(const Group& group, const std::string& disk_nam
   return {};
 }
 
-// Takes the disk from the domain and its host, but not from the record. kPending means that something may have
-// changed.
+// Takes the disk from the domain and its host, but not from the record. kPending means that something may
+// have changed.
 Task<Result<>> unplug_disk(LeadershipTerm& term, Group& group, std::string disk_name) {
   if (!group.record.has_owner()) {
     CO_RETURN_IF_ERROR(check_not_in_definition(group, disk_name));
@@ -117,7 +119,8 @@ Task<Result<>> move_disk_into_group(LeadershipTerm& term, Group& group, std::str
                                     CommandAttempt& attempt) {
   CO_RETURN_IF_ERROR(check_limit("disk_count", group.record.disks_size() + 1, wire::kMaxDisksPerGroup,
                                  ErrorCode::kLimitExceeded));
-  CO_ASSIGN_OR_RETURN(const GroupLock standalone, co_await lock_standalone_disk(term, disk_name, kShortLockTimeout));
+  CO_ASSIGN_OR_RETURN(const GroupLock standalone,
+                      co_await lock_standalone_disk(term, disk_name, kShortLockTimeout));
   CO_RETURN_IF_ERROR(co_await check_disk_is_detached(term, attempt, *standalone));
   co_return co_await term.groups.add_disk(group, *standalone, [&] {
     claim_disk(attempt, group, disk_name);
@@ -145,14 +148,16 @@ Task<Result<wire::ChangeDomainResponse>> plug_disk(LeadershipTerm& term, Group& 
     }
     co_return wire::ChangeDomainResponse();
   }
-  CO_RETURN_IF_ERROR(attempt.reject_unless_continuation(co_await term.groups.send_disks(group, group.record)));
+  CO_RETURN_IF_ERROR(
+      attempt.reject_unless_continuation(co_await term.groups.send_disks(group, group.record)));
   wire::ChangeDomainRequest change;
   change.set_attach_disk(request.disk());
   change.set_target(request.target());
   co_return co_await change_domain(term, group, change);
 }
 
-Task<Result<wire::ChangeDomainResponse>> attach_vm_disk(LeadershipTerm& term, const v1::VmDiskRequest& request,
+Task<Result<wire::ChangeDomainResponse>> attach_vm_disk(LeadershipTerm& term,
+                                                        const v1::VmDiskRequest& request,
                                                         CommandAttempt& attempt) {
   if (!request.target().empty()) {
     CO_RETURN_IF_ERROR(validate_name("target", request.target()));
@@ -224,7 +229,9 @@ Task<Result<wire::Empty>> release_vm(LeadershipTerm& term, const v1::NameRequest
     // The deletion was stored without the outcome.
     co_return wire::Empty();
   }
-  CO_ASSIGN_OR_RETURN(const GroupLock group, co_await lock_for_command(term, attempt, term.inventory.find_vm(request.name()), kLockTimeout));
+  CO_ASSIGN_OR_RETURN(
+      const GroupLock group,
+      co_await lock_for_command(term, attempt, term.inventory.find_vm(request.name()), kLockTimeout));
   const bool was_stopped = !attempt.is_continuation() && !may_have_owner(group->record);
   if (!attempt.is_continuation()) {
     CO_RETURN_IF_ERROR(co_await check_domain_is_stable(term, *group));

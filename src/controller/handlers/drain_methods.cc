@@ -67,7 +67,8 @@ Task<Result<v1::DrainRequest>> prepare_request(LeadershipTerm& term, const v1::D
 Task<Result<v1::Drain>> start_drain(LeadershipTerm& term, const v1::DrainRequest& request,
                                     CommandAttempt& attempt) {
   CO_ASSIGN_OR_RETURN(const v1::DrainRequest resolved, co_await prepare_request(term, request));
-  CO_ASSIGN_OR_RETURN(const auto drain, term.drains.start_drain(resolved, attempt.get_record().requested_by()));
+  CO_ASSIGN_OR_RETURN(const auto drain,
+                      term.drains.start_drain(resolved, attempt.get_record().requested_by()));
   co_return term.drains.describe_drain(*drain);
 }
 

@@ -9,6 +9,7 @@ namespace handoff::controller {
 namespace {
 
 constexpr Duration kProgressInterval = 200ms;
+constexpr Duration kLayoutUpdateInterval = 1s;
 
 v1::Image describe_image(const Image& image) {
   v1::Image description;
@@ -43,9 +44,11 @@ Task<Result<std::string>> receive_image(LeadershipTerm& term, ApiStream& stream,
 // Runs the only attempt of a command that needs its client, and sends the outcome.
 template <typename Response>
 Task<Result<>> serve_stream_command(LeadershipTerm& term, ApiStream& stream, std::string method_name,
-                                    const google::protobuf::Message& request, Task<Result<std::string>> attempt) {
+                                    const google::protobuf::Message& request,
+                                    Task<Result<std::string>> attempt) {
   CO_ASSIGN_OR_RETURN(CommandRequest command, make_command_request(stream, method_name, request));
-  CO_ASSIGN_OR_RETURN(const std::string outcome, co_await term.commands.run_stream(std::move(command), std::move(attempt)));
+  CO_ASSIGN_OR_RETURN(const std::string outcome,
+                      co_await term.commands.run_stream(std::move(command), std::move(attempt)));
   Response response;
   response.ParseFromString(outcome);
   co_return co_await stream.write_message(response);
@@ -123,7 +126,8 @@ Result<std::vector<ByteRange>> decode_ranges(const v1::ExportVolumeRequest& requ
 Task<Result<wire::DiskLayout>> prepare_export(LeadershipTerm& term, const v1::ExportVolumeRequest& request) {
   wire::DiskLayout layout;
   if (request.has_volume_id()) {
-    CO_ASSIGN_OR_RETURN(StoredVolume volume, co_await find_stored_volume(term.context, VolumeId(request.volume_id())));
+    CO_ASSIGN_OR_RETURN(StoredVolume volume,
+                        co_await find_stored_volume(term.context, VolumeId(request.volume_id())));
     wire::VolumeLayout& overlay = *volume.layout.mutable_overlay();
     if (overlay.sealed_positions().empty()) {
       CO_ASSIGN_OR_RETURN(*overlay.mutable_sealed_positions(),
@@ -177,7 +181,7 @@ Task<Error> explain_read_timeout(LeadershipTerm& term, const wire::DiskLayout& l
 // All replicas of a log can move, or change their addresses, between two reads.
 Task<> update_export_layout(LeadershipTerm& term, wire::VolumeLayout layout) {
   while (true) {
-    co_await sleep_for(kExportCheckInterval);
+    co_await sleep_for(kLayoutUpdateInterval);
     for (wire::LogLayout& log : *layout.mutable_logs()) {
       if (term.logs.find_live_log(LogId(log.log_id()))) {
         log = build_log_layout(term.inventory, LogId(log.log_id()));
@@ -189,8 +193,8 @@ Task<> update_export_layout(LeadershipTerm& term, wire::VolumeLayout layout) {
   }
 }
 
-// Returns the chunks of one state of the volume. `layout` is the result of prepare_export for `request`. Both,
-// and layout_updates, must outlive the result.
+// Returns the chunks of one state of the volume. `layout` is the result of prepare_export for `request`.
+// Both, and layout_updates, must outlive the result.
 ChunkSource open_export(LeadershipTerm& term, const v1::ExportVolumeRequest& request,
                         const wire::DiskLayout& layout, const std::vector<ByteRange>& ranges,
                         TaskScope& layout_updates) {
@@ -234,8 +238,9 @@ Task<Result<>> export_volume(LeadershipTerm& term, ApiStream& stream) {
 }
 
 Task<Result<>> check_source_is_detached(LeadershipTerm& term, std::string disk_name) {
-  CO_ASSIGN_OR_RETURN(const GroupLock group,
-                      co_await term.groups.lock_group(term.inventory.find_disk_group(disk_name), kShortLockTimeout));
+  CO_ASSIGN_OR_RETURN(
+      const GroupLock group,
+      co_await term.groups.lock_group(term.inventory.find_disk_group(disk_name), kShortLockTimeout));
   if (group->record.has_vm() && (group->record.should_run() || is_attached(group->record))) {
     co_return make_error(ErrorCode::kFailedPrecondition, "disk {} belongs to vm {}; stop the vm first",
                          disk_name, group->get_name());

@@ -5,10 +5,10 @@ namespace {
 
 // Returns the migration that this attempt or an earlier one has started.
 Task<Result<std::shared_ptr<const v1::Migration>>> start_migration(LeadershipTerm& term,
-                                                             const v1::MigrateRequest& request,
-                                                             CommandAttempt& attempt,
-                                                             Result<std::shared_ptr<Group>> named,
-                                                             Duration timeout) {
+                                                                   const v1::MigrateRequest& request,
+                                                                   CommandAttempt& attempt,
+                                                                   Result<std::shared_ptr<Group>> named,
+                                                                   Duration timeout) {
   if (attempt.is_continuation()) {
     co_return term.inventory.find_migration(MigrationId(attempt.get_claim().migration_id()));
   }
@@ -29,8 +29,9 @@ Task<Result<std::shared_ptr<const v1::Migration>>> start_migration(LeadershipTer
   prototype.set_destination_host(request.destination_host());
   if (request.destination_host().empty() && group.record.has_vm()) {
     const PlacementHints hints{.excluded_host = group.record.owner().host()};
-    CO_ASSIGN_OR_RETURN(const auto destination,
-                        term.inventory.host_selector.select_host(get_migration_demand(term.inventory.hosts, group), hints));
+    CO_ASSIGN_OR_RETURN(
+        const auto destination,
+        term.inventory.host_selector.select_host(get_migration_demand(term.inventory.hosts, group), hints));
     prototype.set_destination_host(destination->get_name());
   }
   const auto batch = term.inventory.begin_batch();

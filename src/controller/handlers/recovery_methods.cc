@@ -17,8 +17,7 @@ constexpr Duration kCatalogContinuationTimeout = 1min;
 // The key is the log's ID.
 using Recoveries = std::map<LogId, LogRecovery>;
 
-Result<std::vector<LogId>> list_covered_logs(Inventory& inventory,
-                                                const v1::RecoverStorageRequest& request) {
+Result<std::vector<LogId>> list_covered_logs(Inventory& inventory, const v1::RecoverStorageRequest& request) {
   std::vector<LogId> log_ids;
   std::set<std::string> image_names{request.image()};
   if (!request.disk().empty()) {
@@ -122,7 +121,7 @@ Task<bool> wait_for_catalog(LeadershipTerm& term, Duration timeout) {
 Task<Result<v1::StorageRecovery>> recover_catalog_and_logs(LeadershipTerm& term,
                                                            const v1::RecoverStorageRequest& request) {
   const TermContext context{term.context.runtime,       term.context.options, term.inventory,
-                        term.catalog.get_clients(), term.storage_pool,    term.catalog};
+                            term.catalog.get_clients(), term.storage_pool,    term.catalog};
   term.catalog_repair.update_inventory();
   CatalogRecovery catalog(context, term.logs, term.repair, term.images, term.catalog_creator,
                           request.takes_catalog_from_etcd());

@@ -84,7 +84,8 @@ Result<v1::Rollout> put_rollout(LeadershipTerm& term, const v1::PutRolloutReques
   const Rollout& current = is_new ? absent : rollouts.at(update.name());
   RETURN_IF_ERROR(check_update(current, update));
   if (const std::string change = describe_operator_change(current.record, update); !change.empty()) {
-    record_call_end(term.context, record_call_start(term.context, caller, "PutRollout", update.name() + ": " + change),
+    record_call_end(term.context,
+                    record_call_start(term.context, caller, "PutRollout", update.name() + ": " + change),
                     nullptr);
   }
   const std::string requested_by = is_new ? caller.format_name() : current.record.requested_by();

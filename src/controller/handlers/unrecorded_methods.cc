@@ -100,8 +100,9 @@ Task<Result<>> close_groups(LeadershipTerm& term, const std::vector<UnrecordedGr
 Task<Result<>> delete_replicas(LeadershipTerm& term, const UnrecordedLog& log) {
   log_warning("deleting on the operator's command: {}", describe_unrecorded_log(term.inventory, log));
   for (const ServerId server_id : log.holder_ids) {
-    CO_RETURN_IF_ERROR(co_await repair::remove_replica(
-        term.context.clients, term.inventory.servers.at(server_id).get_descriptor(), LogId(log.layout.log_id()), 0));
+    CO_RETURN_IF_ERROR(co_await repair::remove_replica(term.context.clients,
+                                                       term.inventory.servers.at(server_id).get_descriptor(),
+                                                       LogId(log.layout.log_id()), 0));
   }
   co_return {};
 }

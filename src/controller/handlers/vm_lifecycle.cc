@@ -113,7 +113,8 @@ v1::Vm describe_vm(const LeadershipTerm& term, const Group& group) {
   return description;
 }
 
-Result<std::vector<std::string>> parse_anti_affinity_groups(const google::protobuf::RepeatedPtrField<std::string>& names) {
+Result<std::vector<std::string>> parse_anti_affinity_groups(
+    const google::protobuf::RepeatedPtrField<std::string>& names) {
   RETURN_IF_ERROR(check_limit("anti_affinity_group_count", names.size(), kMaxAntiAffinityGroupCount));
   for (const std::string& name : names) {
     RETURN_IF_ERROR(validate_name("anti-affinity group", name));
@@ -186,7 +187,8 @@ Task<Result<>> stop_locked_vm(LeadershipTerm& term, Group& group, CommandAttempt
     // Such a host may be about to return with unflushed writes.
     if (const auto owner = term.inventory.find_host(group.record.owner().host());
         owner && (*owner)->is_timed_out && group.record.should_run() && !group.migration) {
-      CO_RETURN_IF_ERROR(co_await term.authority.select_detachment_mode(group, get_grace_periods(discard_if_full)));
+      CO_RETURN_IF_ERROR(
+          co_await term.authority.select_detachment_mode(group, get_grace_periods(discard_if_full)));
     }
     const auto batch = term.inventory.begin_batch();
     attempt.claim_group(group, scope,

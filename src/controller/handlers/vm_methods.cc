@@ -41,8 +41,8 @@ Result<v1::Vm> get_vm(LeadershipTerm& term, const v1::NameRequest& request) {
 }
 
 Task<Result<v1::Vm>> set_anti_affinity(LeadershipTerm& term, const v1::SetVmAntiAffinityRequest& request) {
-  CO_ASSIGN_OR_RETURN(const GroupLock group,
-                      co_await term.groups.lock_migrating_group(term.inventory.find_vm(request.name()), kShortLockTimeout));
+  CO_ASSIGN_OR_RETURN(const GroupLock group, co_await term.groups.lock_migrating_group(
+                                                 term.inventory.find_vm(request.name()), kShortLockTimeout));
   ResourceRequest demand = group->demand;
   CO_ASSIGN_OR_RETURN(demand.anti_affinity_groups, parse_anti_affinity_groups(request.groups()));
   for (const std::string& host_name : group->hosts) {
@@ -162,9 +162,10 @@ Result<std::shared_ptr<Group>> find_running_vm(LeadershipTerm& term, const std::
 // A guest that a handoff has paused gets the button on whichever host resumes it.
 Task<Result<v1::Vm>> shut_down_vm(LeadershipTerm& term, const v1::NameRequest& request,
                                   CommandAttempt& attempt) {
-  CO_ASSIGN_OR_RETURN(const auto group, attempt.is_continuation()
-                                            ? term.inventory.find_group(GroupId(attempt.get_claim().group_id()))
-                                            : find_running_vm(term, request.name()));
+  CO_ASSIGN_OR_RETURN(const auto group,
+                      attempt.is_continuation()
+                          ? term.inventory.find_group(GroupId(attempt.get_claim().group_id()))
+                          : find_running_vm(term, request.name()));
   if (attempt.is_continuation() && !group->record.should_run()) {
     co_return describe_vm(term, *group);
   }

@@ -150,7 +150,8 @@ void CommandRunner::resume_commands(const std::function<Handler(const std::strin
 }
 
 void CommandRunner::start_task(Command& command, Handler handler, bool is_first) {
-  active_commands_[command.record.status().id()].task.spawn(run_attempts(command, std::move(handler), is_first));
+  active_commands_[command.record.status().id()].task.spawn(
+      run_attempts(command, std::move(handler), is_first));
 }
 
 Task<> CommandRunner::run_attempts(Command& command, Handler handler, bool is_first) {
@@ -184,7 +185,8 @@ Task<> CommandRunner::run_attempts(Command& command, Handler handler, bool is_fi
       log_info("command is pending: id={} method={} name={} reason={:?}", record.status().id(),
                record.status().method(), record.status().name(), result.error().message);
     }
-    Inventory::edit_without_saving(command).mutable_status()->set_reason(sanitize_reason(result.error().message));
+    Inventory::edit_without_saving(command).mutable_status()->set_reason(
+        sanitize_reason(result.error().message));
     co_await backoff.wait_for_retry();
   }
 }
@@ -318,7 +320,8 @@ Result<bool> CommandRunner::add_command(CommandRequest& request) {
   status.set_start_time_ns(context_.get_wall_time_ns());
   record.set_requested_by(request.caller.format_name());
   if (is_audited(status.method())) {
-    record.set_audit_event_id(record_call_start(context_, request.caller, status.method(), request.request_text));
+    record.set_audit_event_id(
+        record_call_start(context_, request.caller, status.method(), request.request_text));
   }
   Inventory::edit_without_saving(inventory_.commands[status.id()]) = record;
   active_commands_.try_emplace(status.id());
@@ -334,7 +337,8 @@ Task<Result<std::string>> CommandRunner::run_command(CommandRequest request, Han
   co_return co_await wait_for_answer(id);
 }
 
-Task<Result<std::string>> CommandRunner::run_stream(CommandRequest request, Task<Result<std::string>> attempt) {
+Task<Result<std::string>> CommandRunner::run_stream(CommandRequest request,
+                                                    Task<Result<std::string>> attempt) {
   CO_ASSIGN_OR_RETURN(const bool is_new, add_command(request));
   const uint64_t id = request.record.status().id();
   if (is_new) {

@@ -49,8 +49,7 @@ class CommandAttempt {
   // Must precede the command's first change, or be in its batch. The other pending commands whose scope
   // satisfies is_overridden make no more attempts, and end when this one succeeds. So it must not succeed
   // while one of their requests can take effect.
-  void claim_group(const Group& group, const std::string& scope,
-                   const ScopePredicate& is_overridden = {});
+  void claim_group(const Group& group, const std::string& scope, const ScopePredicate& is_overridden = {});
   void claim_migration(const Group& group, MigrationId migration_id);
   // Claims kTransferScope, which a later claim_group replaces. The attempt continues as a continuation.
   void claim_transfer(const Group& group);

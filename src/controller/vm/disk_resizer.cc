@@ -13,8 +13,8 @@ constexpr Duration kResizeTimeout = 2min;
 
 }  // namespace
 
-DiskResizer::DiskResizer(const TermContext& context, LogManager& logs,
-                         OwnershipAuthority& authority, GroupManager& groups)
+DiskResizer::DiskResizer(const TermContext& context, LogManager& logs, OwnershipAuthority& authority,
+                         GroupManager& groups)
     : inventory_(context.inventory),
       logs_(logs),
       authority_(authority),
@@ -40,7 +40,8 @@ Task<Result<>> DiskResizer::check_owner(Group& group) {
   co_return {};
 }
 
-Task<Result<>> DiskResizer::resize_disk(Group& group, std::string disk_name, uint64_t size, CommandAttempt& attempt) {
+Task<Result<>> DiskResizer::resize_disk(Group& group, std::string disk_name, uint64_t size,
+                                        CommandAttempt& attempt) {
   Disk& disk = inventory_.disks.at(disk_name);
   if (size < disk.record.volume().size()) {
     co_return make_error(ErrorCode::kInvalidArgument, "disk {} cannot shrink: size={} current_size={}",

@@ -5,12 +5,12 @@
 
 namespace handoff::controller {
 
-// Grows disks. A new size is first recorded in the catalog, and then applied until that succeeds, also by a later
-// leader.
+// Grows disks. A new size is first recorded in the catalog, and then applied until that succeeds, also by a
+// later leader.
 class DiskResizer {
  public:
-  DiskResizer(const TermContext& context, LogManager& logs,
-              OwnershipAuthority& authority, GroupManager& groups);
+  DiskResizer(const TermContext& context, LogManager& logs, OwnershipAuthority& authority,
+              GroupManager& groups);
 
   // With the disk's current size, it only repeats the application. Precondition: the caller holds the lock
   // of `group`, which has the disk. kPending means that the size is recorded, and that `attempt` has claimed

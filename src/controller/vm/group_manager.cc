@@ -57,7 +57,10 @@ GroupLock::~GroupLock() {
 
 GroupManager::GroupManager(const TermContext& context, HostClient& host_client, OwnershipAuthority& authority,
                            std::function<void(GroupId)> on_vm_lost)
-    : context_(context), inventory_(context.inventory), host_client_(host_client), authority_(authority),
+    : context_(context),
+      inventory_(context.inventory),
+      host_client_(host_client),
+      authority_(authority),
       on_vm_lost_(std::move(on_vm_lost)) {}
 
 Task<Result<GroupLock>> GroupManager::acquire_lock(std::shared_ptr<Group> group) {
@@ -71,7 +74,7 @@ Task<Result<GroupLock>> GroupManager::acquire_lock(std::shared_ptr<Group> group)
 }
 
 Task<Result<GroupLock>> GroupManager::lock_migrating_group(Result<std::shared_ptr<Group>> group,
-                                                 std::optional<Duration> timeout) {
+                                                           std::optional<Duration> timeout) {
   CO_RETURN_IF_ERROR(group);
   Task<Result<GroupLock>> acquisition = acquire_lock(*group);
   if (timeout && (*group)->is_locked()) {
@@ -297,7 +300,8 @@ Task<Result<>> GroupManager::send_disks(Group& group, stored::Group record) {
   const std::string host_name = group.record.owner().host();
   wire::ReplaceDisksRequest request;
   *request.mutable_layout() = build_group_layout(inventory_, record);
-  CO_ASSIGN_OR_RETURN(const auto status, co_await call_owner(group, wire::kReplaceDisks, request, kOpenTimeout));
+  CO_ASSIGN_OR_RETURN(const auto status,
+                      co_await call_owner(group, wire::kReplaceDisks, request, kOpenTimeout));
   CO_RETURN_IF_ERROR(check_message_size(status));
   record_owner(*inventory_.edit_record(group), host_name, status);
   co_return {};
@@ -645,7 +649,7 @@ Task<Result<>> GroupManager::close_on_host(Group& group, std::string host_name, 
     if (record->owner().host() == host_name) {
       record_detachment(*record);
       group.reason.clear();
-  }
+    }
     record_absence(*record, host_name);
     erase_unanswered_incoming(*record, host_name);
   }
@@ -735,7 +739,8 @@ void GroupManager::remove_disk(Group& group, const std::string& disk_name) {
   erase_disk_name(*inventory_.edit_record(group), disk_name);
   add_standalone_group(disk_name);
   Disk& disk = inventory_.disks.at(disk_name);
-  inventory_.edit_record(disk)->set_released_epoch(std::max(disk.record.released_epoch(), group.record.epoch()));
+  inventory_.edit_record(disk)->set_released_epoch(
+      std::max(disk.record.released_epoch(), group.record.epoch()));
   authority_.get_known_ends().request_probe(*inventory_.groups.at(disk.group_id));
 }
 

@@ -47,7 +47,8 @@ class GroupManager {
   Task<Result<GroupLock>> lock_group(Result<std::shared_ptr<Group>> group,
                                      std::optional<Duration> timeout = std::nullopt);
   // Also locks a migrating group. The caller must end the migration before it commands a host.
-  Task<Result<GroupLock>> lock_migrating_group(Result<std::shared_ptr<Group>> group, std::optional<Duration> timeout = std::nullopt);
+  Task<Result<GroupLock>> lock_migrating_group(Result<std::shared_ptr<Group>> group,
+                                               std::optional<Duration> timeout = std::nullopt);
 
   // Updates the record from fresh statuses of the hosts that may have the group: the highest epoch wins.
   // Returns the owner's status, if it answered. The group's migration may call this without the lock.
@@ -71,7 +72,8 @@ class GroupManager {
   // others if that fails. kPending is that of open_group.
   Task<Result<>> start_vm(Group& group, std::string host_name, StartCause cause);
 
-  // Sends `request` to the group's owner, with a new generation. kPending means that it may still take effect.
+  // Sends `request` to the group's owner, with a new generation. kPending means that it may still take
+  // effect.
   template <typename Request, typename Response>
   Task<Result<Response>> call_owner(Group& group, const rpc::Method<Request, Response>& method,
                                     std::type_identity_t<Request> request, Duration timeout) {
@@ -102,8 +104,8 @@ class GroupManager {
   // Replaces the standalone groups of record.disks by `record`. Fails unless their ownership logs are
   // deleted.
   Result<std::shared_ptr<Group>> merge_groups(stored::Group record);
-  // Moves a detached disk into the record of an adopted domain, and calls on_added in the same batch. It sends
-  // nothing to the domain's host. After a failure the disk is still standalone.
+  // Moves a detached disk into the record of an adopted domain, and calls on_added in the same batch. It
+  // sends nothing to the domain's host. After a failure the disk is still standalone.
   Task<Result<>> add_disk(Group& group, Group& standalone, std::function<void()> on_added);
   // Makes the disk standalone. Precondition: the group's epoch has started without the disk, or has ended.
   void remove_disk(Group& group, const std::string& disk_name);

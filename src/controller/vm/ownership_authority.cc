@@ -439,7 +439,8 @@ Task<Result<>> OwnershipAuthority::delete_ownership_log(Group& group) {
   }
   CO_RETURN_IF_ERROR(co_await logs_.delete_log_at_quorum(LogId(group.record.ownership_log_id())));
   // The deletion raises released_epoch if a delayed command has acquired the group meanwhile.
-  if (!group.record.disks().empty() && inventory_.disks.at(group.record.disks(0)).record.released_epoch() == ownership->get_epoch()) {
+  if (!group.record.disks().empty() &&
+      inventory_.disks.at(group.record.disks(0)).record.released_epoch() == ownership->get_epoch()) {
     get_known_ends().end_ownership(group, ownership->list_committed_positions());
   }
   co_return {};

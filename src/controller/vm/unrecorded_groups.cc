@@ -12,7 +12,7 @@ constexpr Duration kMinListedAge = 3 * wire::kReportInterval;
 void UnrecordedGroups::record_report(const wire::HostStatus& status) {
   auto previous = first_report_times_.extract(status.name());
   for (const wire::GroupStatus& group : status.groups()) {
-    const uint64_t group_id = group.group_id();
+    const GroupId group_id{group.group_id()};
     if (inventory_.groups.contains(group_id)) {
       continue;
     }
