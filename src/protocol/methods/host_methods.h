@@ -33,7 +33,7 @@ inline constexpr rpc::Method<GetResponseDelayRequest, GetResponseDelayResponse> 
 // Like kGetHostStatus. From then on, the host refuses a new group whose request knew only an earlier status,
 // so a delayed command cannot reach a host that was reported safe to reboot.
 inline constexpr rpc::Method<Empty, HostStatus> kFenceCommands{210, "FenceCommands", {Role::kController}};
-inline constexpr rpc::Method<ReplaceDisksRequest, GroupStatus> kReplaceDisks{
+inline constexpr rpc::Method<ReplaceDisksRequest, ReplaceDisksResponse> kReplaceDisks{
     260, "ReplaceDisks", {Role::kController}};
 inline constexpr rpc::Method<InspectDomainRequest, InspectDomainResponse> kInspectDomain{
     261, "InspectDomain", {Role::kController}};
