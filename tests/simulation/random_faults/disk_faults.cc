@@ -44,7 +44,8 @@ Task<std::optional<size_t>> find_damaged_server(FaultContext& context) {
   bool needs_healthy_pool = false;
   for (const Damage& damage : context.damages) {
     needs_healthy_pool = needs_healthy_pool || damage.is_visible;
-    is_repaired = is_repaired && (damage.is_visible || co_await is_replaced(context.fleet, damage.server));
+    is_repaired = is_repaired && !damage.has_second_daemon &&
+                  (damage.is_visible || co_await is_replaced(context.fleet, damage.server));
   }
   if (!is_repaired || (needs_healthy_pool && !co_await is_pool_healthy(context.fleet))) {
     co_return context.fleet.storage.get_server_index(context.damages.back().server);
@@ -266,32 +267,8 @@ Task<> slow_disk(FaultContext& context) {
 Task<Damage*> add_damage(FaultContext& context) {
   SimulatedStorage& storage = context.fleet.storage;
   const auto lock = co_await context.damage_mutex.acquire();
-<<<<<<< released
   const size_t index = (co_await find_damaged_server(context))
                            .value_or(context.random.generate_below(storage.get_server_count()));
-||||||| 3101ec1
-  bool may_change_server = true;
-  bool needs_healthy_pool = false;
-  for (const Damage& damage : context.damages) {
-    needs_healthy_pool = needs_healthy_pool || damage.is_visible;
-    may_change_server =
-        may_change_server && (damage.is_visible || co_await is_replaced(context.fleet, damage.server));
-  }
-  may_change_server = may_change_server && (!needs_healthy_pool || co_await is_pool_healthy(context.fleet));
-  const size_t index = may_change_server ? context.random.generate_below(storage.get_server_count())
-                                         : storage.get_server_index(context.damages.back().server);
-=======
-  bool may_change_server = true;
-  bool needs_healthy_pool = false;
-  for (const Damage& damage : context.damages) {
-    needs_healthy_pool = needs_healthy_pool || damage.is_visible;
-    may_change_server = may_change_server && !damage.has_second_daemon &&
-                        (damage.is_visible || co_await is_replaced(context.fleet, damage.server));
-  }
-  may_change_server = may_change_server && (!needs_healthy_pool || co_await is_pool_healthy(context.fleet));
-  const size_t index = may_change_server ? context.random.generate_below(storage.get_server_count())
-                                         : storage.get_server_index(context.damages.back().server);
->>>>>>> f59c5a9
   co_return &context.damages.emplace_back(Damage{storage.get_server(index)});
 }
 

@@ -8,7 +8,9 @@ struct Damage {
   wire::StorageServer server;
   // The fault has ended, and the controller sees all of its effects. Otherwise only a wipe repairs it.
   bool is_visible = false;
-<<<<<<< released
+  // A second daemon runs under the server's name. It may have received the replicas, which its end then
+  // loses.
+  bool has_second_daemon = false;
   // Corrupt sectors of a running server leave the replicas their votes.
   bool affects_whole_replicas = true;
   // It then justifies no `storage recover`.
@@ -18,12 +20,6 @@ struct Damage {
 struct EtcdBackup {
   MemoryMetadataStore::Backup records;
   Duration time{};
-||||||| 3101ec1
-=======
-  // A second daemon runs under the server's name. It may have received the replicas, which its end then
-  // loses.
-  bool has_second_daemon = false;
->>>>>>> f59c5a9
 };
 
 // What the faults of one run share.

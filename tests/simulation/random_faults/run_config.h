@@ -21,15 +21,9 @@ struct RunConfig {
   // Between two migrations of one VM.
   Duration max_migration_interval{};
   Duration duration{};
-<<<<<<< released
   // It decides which changes of the controller share a transaction.
   Duration etcd_delay{};
-  // See common/threshold.h.
-||||||| 3101ec1
-  // See common/threshold.h.
-=======
   // See base/common/threshold.h.
->>>>>>> f59c5a9
   uint64_t threshold_seed = 0;
 };
 
