@@ -25,6 +25,8 @@ constexpr Duration kCancellationTimeout = 2 * kSourceTimeout;
 constexpr Duration kResumeTimeout = 30s;
 // A source that reaches the destination or storage leaves the phase Commit much sooner.
 constexpr Duration kInDoubtTimeout = 10s;
+// Less than the timeout of the host's request. libvirt would not take part in a migration that starts later.
+constexpr Duration kExternalStartTimeout = 4s;
 
 wire::MigrationStatus make_final_status(const v1::Migration& migration, wire::MigrationOutcome outcome,
                                         const std::string& reason) {
@@ -145,16 +147,19 @@ Task<Result<wire::MigrationStatus>> MigrationManager::request_external_migration
     CO_ASSIGN_OR_RETURN(const auto migration, inventory_.find_migration(MigrationId(request.migration_id())));
     co_return migration->status();
   }
+  const TimePoint deadline = get_time() + kExternalStartTimeout;
   CO_ASSIGN_OR_RETURN(const auto group, inventory_.find_vm(request.vm_name()));
   if (const auto pending = group->migration; pending && pending->is_external()) {
     if (pending->is_awaiting_libvirt() && pending->destination_host() == request.destination_host()) {
       inventory_.edit_record(*pending)->set_is_awaiting_libvirt(false);
       co_return pending->status();
     }
-    // libvirt runs one migration of a domain at a time, so it has given up the pending one.
-    CO_RETURN_IF_ERROR(co_await end_migration(*group, "libvirt has started another migration"));
+    // libvirt runs one migration of a domain at a time, so it has abandoned the pending one.
+    cancel_migration(*pending, "libvirt has started another migration");
+    const Future<bool> ended = active_migrations_.at(MigrationId(pending->id())).ended;
+    co_await ended.wait_until(deadline);
   }
-  CO_ASSIGN_OR_RETURN(const GroupLock lock, co_await groups_.lock_group(group));
+  CO_ASSIGN_OR_RETURN(const GroupLock lock, co_await groups_.lock_group(group, deadline - get_time()));
   v1::Migration prototype;
   prototype.set_attempt(1);
   prototype.set_requested_by("libvirt");

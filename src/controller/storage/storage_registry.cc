@@ -104,10 +104,8 @@ void StorageRegistry::update_witnesses(StorageServer& server, wire::StorageStatu
   for (const wire::ServerWitness& witness : status.witnesses()) {
     wire::merge_witness(*Inventory::edit_without_saving(server).mutable_witnesses(), witness);
   }
-  if (status.incarnation() == 0) {
-    status.set_is_quarantined(status.is_quarantined() || previous.is_quarantined());
-  } else if (previous.is_quarantined()) {
-    // Version 1 quarantined the whole ID. Counters of a later generation make each shard do so.
+  if (previous.is_quarantined()) {
+    // Version 0.1 quarantined the whole ID. Counters of a later generation make each shard do so.
     for (uint64_t& counter : *status.mutable_durable_counters()) {
       counter += uint64_t{1} << wire::kGenerationShift;
     }

@@ -24,7 +24,7 @@ TEST_F(DrainOutageTest, WaitsForASourceThatIsCutOffFromTheControllers) {
   call("StartDrain", "hosts: 'host-0'");
   simulation.run_for(25s);
   topology.heal_partitions();
-  expect_completion_without_reboot(wait_for_drain(1));
+  expect_completion_without_reboot(wait_for_drain(DrainId(1)));
 }
 
 TEST_F(DrainOutageTest, WaitsForAGracefulRestartOfTheSource) {
@@ -32,7 +32,7 @@ TEST_F(DrainOutageTest, WaitsForAGracefulRestartOfTheSource) {
   call("StartDrain", "hosts: 'host-0'");
   simulation.run_for(40s);
   hosts[0].get_node().restart();
-  expect_completion_without_reboot(wait_for_drain(1));
+  expect_completion_without_reboot(wait_for_drain(DrainId(1)));
 }
 
 TEST_F(DrainOutageTest, WaitsForASourceThatWasFrozenWithOtherHosts) {
@@ -47,7 +47,7 @@ TEST_F(DrainOutageTest, WaitsForASourceThatWasFrozenWithOtherHosts) {
     host.get_node().thaw();
     simulation.run_for(2s);
   }
-  expect_completion_without_reboot(wait_for_drain(1));
+  expect_completion_without_reboot(wait_for_drain(DrainId(1)));
 }
 
 TEST_F(DrainOutageTest, OutageOfTheSourceRestartsTheWaitForADestination) {
@@ -60,14 +60,14 @@ TEST_F(DrainOutageTest, OutageOfTheSourceRestartsTheWaitForADestination) {
   disconnect_from_controllers({&hosts[1].get_node()});
   simulation.run_for(8s);
   topology.heal_partitions();
-  expect_completion_without_reboot(wait_for_drain(1));
+  expect_completion_without_reboot(wait_for_drain(DrainId(1)));
 }
 
 TEST_F(DrainOutageTest, EndsIfTheSourceNeverReturns) {
   disconnect_from_controllers({&hosts[0].get_node()});
   call("StartDrain", "hosts: 'host-0'");
   simulation.run_for(1min);
-  const v1::Drain drain = wait_for_drain(1);
+  const v1::Drain drain = wait_for_drain(DrainId(1));
   EXPECT_EQ(drain.state(), v1::DRAIN_STATE_INCOMPLETE);
   EXPECT_EQ(drain.remaining_vm_count(), kVmCount);
 }
@@ -78,7 +78,7 @@ TEST_F(DrainOutageTest, StartsNoMigrationOfAVmThatACrashHasEnded) {
   hosts[0].get_node().get_disk().wipe();
   guests.simulation = nullptr;
   hosts[0].get_node().restart();
-  const v1::Drain drain = wait_for_drain(1);
+  const v1::Drain drain = wait_for_drain(DrainId(1));
   EXPECT_EQ(drain.state(), v1::DRAIN_STATE_COMPLETED);
   EXPECT_EQ(drain.migrations().refused(), 0);
 }
@@ -90,7 +90,7 @@ TEST_F(DrainOutageTest, UsesNoAttemptWhileARestartedSourceReacquiresItsDisks) {
   hosts[0].get_node().restart();
   simulation.run_for(5s);
   topology.heal_partitions();
-  const v1::Drain drain = wait_for_drain(1);
+  const v1::Drain drain = wait_for_drain(DrainId(1));
   expect_completion_without_reboot(drain);
   EXPECT_EQ(drain.migrations().refused(), 0);
 }

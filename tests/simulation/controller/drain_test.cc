@@ -1,3 +1,4 @@
+#include "protocol/controller_client.h"
 #include "protocol/methods/host_methods.h"
 #include "tests/simulation/controller/controller_test.h"
 
@@ -17,6 +18,25 @@ class DrainTest : public ControllerTest {
     std::transform(list.hosts().begin(), list.hosts().end(), std::back_inserter(counts),
                    std::mem_fn(&v1::Host::vm_count));
     return counts;
+  }
+
+  // Sends the host's current status as a report, after `edit_status` has changed it.
+  void send_report(size_t host_index, const std::function<void(wire::HostStatus&)>& edit_status) {
+    SimulatedHost& host = hosts[host_index];
+    rpc::Client& client =
+        storage.get_admin_pool().get_client({host.get_address(), 0, {Role::kHost, host.get_name()}});
+    wire::HostStatus status =
+        get_value(storage.get_admin_node().run(client.call(wire::kGetHostStatus, {}, 1s))).message;
+    edit_status(status);
+    ASSERT_OK(call_controller(host_index, wire::kReportHost, status));
+  }
+  template <typename Request, typename Response>
+  Result<Response> call_controller(size_t host_index, const rpc::Method<Request, Response>& method,
+                                   const Request& request) {
+    return hosts[host_index].get_node().run([&](Runtime& runtime) -> Task<Result<Response>> {
+      wire::ControllerClient client(runtime, controllers.get_addresses());
+      co_return co_await client.call(method, request, 5s);
+    });
   }
 };
 
@@ -232,6 +252,55 @@ TEST_F(DrainTest, CountsTheVmsOfACrashedSourceAsCrashedAndNotAsMoved) {
   EXPECT_EQ(drain.remaining_vm_count(), 0);
   EXPECT_EQ(drain.moved_vm_count(), 2);
   EXPECT_EQ(drain.crashed_vm_count(), 4);
+}
+
+TEST_F(DrainTest, CountsAVmWhoseGuestHasPanickedAsCrashed) {
+  create_vms("host-0", 3);
+  guests.precopy_duration = 2s;
+  call("StartDrain", "hosts: 'host-0' max_per_source: 1");
+  send_report(0, [](wire::HostStatus& status) { status.mutable_groups(2)->set_vm_fault_count(2); });
+  simulation.run_for(1s);
+  restart_leader();
+  const v1::Drain drain = wait_for_drain(DrainId(1));
+  EXPECT_EQ(drain.state(), v1::DRAIN_STATE_COMPLETED);
+  EXPECT_EQ(get_host("host-0").vm_crash_count(), 2);
+  EXPECT_EQ(drain.crashed_vm_count(), 1);
+}
+
+TEST_F(DrainTest, SendsNoRamFromAnUpgradedHostToOneOfVersion020) {
+  call("CreateDisk", "name: 'vm' size: 1048576");
+  call("CreateVm", "spec { name: 'vm' workload {} memory_bytes: 1048576 } disks: 'vm' host: 'host-0'");
+  const auto report_version_020 = [&](size_t host_index) {
+    send_report(host_index, &wire::HostStatus::clear_link_bytes_per_second);
+  };
+  const std::string drain_request = "hosts: 'host-0' allowed_destinations: 'host-1'";
+  const std::string reason = "host host-1 runs version 0.2.0";
+
+  report_version_020(1);
+  EXPECT_TRUE(is_refused("MigrateVm", "name: 'vm' destination_host: 'host-1'", kFailedPrecondition, reason));
+  EXPECT_THAT(call<v1::DrainPlan>("PlanDrain", drain_request).hosts(0).blockers().at(0).reason(),
+              HasSubstr(reason));
+  EXPECT_EQ(call<v1::DrainPlan>("PlanDrain", "hosts: 'host-0'").moves().at(0).destination_host(), "host-2");
+  call("StartDrain", drain_request);
+  EXPECT_THAT(call<v1::Drain>("GetDrain", "id: 1").hosts(0).blockers().at(0).reason(), HasSubstr(reason));
+
+  report_version_020(0);
+  EXPECT_TRUE(call<v1::DrainPlan>("PlanDrain", drain_request).is_feasible());
+}
+
+TEST_F(DrainTest, ExternalMigrationDoesNotStartAfterTheTimeoutOfItsRequest) {
+  create_vm("vm", "host-0");
+  // The resize holds the VM's lock until the host answers.
+  hosts[0].get_node().freeze();
+  start_call("ResizeDisk", "name: 'vm' size: 1073741824");
+  start_call("ResizeDisk", "name: 'vm' size: 1073741824");
+  simulation.run_for(100ms);
+  wire::ExternalMigrationRequest request;
+  request.set_vm_name("vm");
+  request.set_destination_host("host-1");
+  const Result<wire::MigrationStatus> status = call_controller(1, wire::kRequestExternalMigration, request);
+  ASSERT_ERROR(status, kFailedPrecondition);
+  EXPECT_THAT(status.error().message, HasSubstr("still busy"));
 }
 
 TEST_F(DrainTest, CountsAStoppedVmAsNeitherMovedNorCrashed) {

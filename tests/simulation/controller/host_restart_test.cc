@@ -60,7 +60,7 @@ TEST_F(HostRestartTest, EngineThatIsReplacedTwiceDoesNotRepeatAGeneration) {
     ASSERT_OK(storage.get_node(0).get_disk().corrupt_byte(get_shard_path(0) + "/index/entries", 0));
     storage.restart_server(0);
     Result<wire::LogResponse> response;
-    for (int attempt_count = 0; attempt_count < 1000 && !(response = storage.probe_replica(0, 1));
+    for (int attempt_count = 0; attempt_count < 1000 && !(response = storage.probe_replica(0, LogId(1)));
          ++attempt_count) {
       simulation.run_for(10ms);
     }

@@ -467,7 +467,8 @@ TEST_P(PartlyCopiedSurvivorTest, RecoveryReportsTheMixtureAndLaterWritesWin) {
   for (const size_t index : list_members("mixed")) {
     const wire::LogLayout log = get_data_log("mixed");
     wire::ResolvePartialCopyRequest request;
-    request.set_after_sequence(storage.probe_replica(index, log.log_id()).value().state().last().sequence());
+    request.set_after_sequence(
+        storage.probe_replica(index, LogId(log.log_id())).value().state().last().sequence());
     ASSERT_OK_AND_ASSIGN(const auto response,
                          storage.get_admin_node().run(
                              repair::ReplicaCaller(storage.get_admin_pool(), log)

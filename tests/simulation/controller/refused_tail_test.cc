@@ -30,7 +30,11 @@ TEST_F(RefusedTailTest, DiskOfACrashedHostCanBeExportedAndTakenOver) {
   }
   simulation.run_for(15s);
   const auto get_last_sequence = [&](size_t index) {
-    return storage.probe_replica(index, get_data_log("data").log_id()).value().state().last().sequence();
+    return storage.probe_replica(index, LogId(get_data_log("data").log_id()))
+        .value()
+        .state()
+        .last()
+        .sequence();
   };
   ASSERT_GT(get_last_sequence(2), std::max(get_last_sequence(0), get_last_sequence(1)));
 

@@ -133,7 +133,7 @@ TEST_F(RepairOrderTest, RebuildCancelsASlowRebalanceOfItsLog) {
   ASSERT_GT(call<v1::RebalancePlan>("RebalanceStorage").move_count(), 0);
   simulation.run_for(2s);
   const auto name = std::ranges::find_if(names, [&](const std::string& other) {
-    return storage.probe_replica(4, get_data_log(other).log_id()).value().has_state();
+    return storage.probe_replica(4, LogId(get_data_log(other).log_id())).value().has_state();
   });
   ASSERT_NE(name, names.end());
   const size_t lost_index = list_members(*name).front();
@@ -198,7 +198,7 @@ TEST_F(SingleSpareTest, SpareReplacesTheDestroyedMemberBeforeOneThatMayReturn) {
 TEST_F(SingleSpareTest, FormerReplicaIsRemovedBesideAMemberThatCannotCatchUp) {
   create_disk("large");
   const Indexes members = list_members("large");
-  const uint64_t log_id = get_data_log("large").log_id();
+  const LogId log_id{get_data_log("large").log_id()};
   storage.get_node(members[1]).kill();
   fill_disk("large", 64 * kMiB, 'a');
   storage.get_options(members[1]).capacity_bytes = 48 * kMiB;
@@ -217,7 +217,7 @@ TEST_F(RepairOrderTest, DecommissionedDestinationNeverBecomesAMember) {
   create_disk("large");
   fill_disk("large", 8 * kMiB, 'a');
   const Indexes spares = list_spares("large");
-  const uint64_t log_id = get_data_log("large").log_id();
+  const LogId log_id{get_data_log("large").log_id()};
   for (const size_t index : spares) {
     set_device_bandwidth(index, kMiB);
   }

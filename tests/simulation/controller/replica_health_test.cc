@@ -105,7 +105,7 @@ TEST_F(ReplicaHealthTest, LagOfAMisplacedLogIsCounted) {
 }
 
 TEST_F(ReplicaHealthTest, OnlineShardCatchesUpBesideAnOfflineOne) {
-  const uint64_t log_id = get_data_log("data").log_id();
+  const LogId log_id{get_data_log("data").log_id()};
   storage.get_node(members[0]).kill();
   write_block('b');
   detach_disk("data");

@@ -24,7 +24,7 @@ class VerdictTest : public ControllerTest {
 
 TEST_F(VerdictTest, AnUncordonWithdrawsTheVerdictOfARunningDrain) {
   start_drain_and_refill_finished_host();
-  const v1::Drain drain = wait_for_drain(1);
+  const v1::Drain drain = wait_for_drain(DrainId(1));
   EXPECT_EQ(drain.state(), v1::DRAIN_STATE_INCOMPLETE);
   EXPECT_FALSE(drain.hosts(0).is_safe_to_reboot());
   EXPECT_TRUE(drain.hosts(1).is_safe_to_reboot());
@@ -37,7 +37,7 @@ TEST_F(VerdictTest, ARepeatedDrainEmptiesAnUncordonedHostAgain) {
   const auto repeated = call<v1::Drain>("StartDrain", kDrainRequest);
   ASSERT_EQ(repeated.id(), 1);
   EXPECT_FALSE(repeated.hosts(0).is_safe_to_reboot());
-  EXPECT_EQ(wait_for_drain(1).state(), v1::DRAIN_STATE_COMPLETED);
+  EXPECT_EQ(wait_for_drain(DrainId(1)).state(), v1::DRAIN_STATE_COMPLETED);
   EXPECT_TRUE(get_host("host-0").is_safe_to_reboot());
 }
 
@@ -76,7 +76,7 @@ TEST_F(VerdictTest, ACrashCountsOnceAndOnlyForTheHostOnWhichItHappened) {
 TEST_F(VerdictTest, AFinishedDrainCallsOnlyCordonedAndEmptyHostsSafe) {
   const auto is_safe = [&] { return call<v1::Drain>("GetDrain", "id: 1").hosts(0).is_safe_to_reboot(); };
   call("StartDrain", kDrainRequest);
-  ASSERT_EQ(wait_for_drain(1).state(), v1::DRAIN_STATE_COMPLETED);
+  ASSERT_EQ(wait_for_drain(DrainId(1)).state(), v1::DRAIN_STATE_COMPLETED);
   EXPECT_TRUE(is_safe());
   call("UncordonHost", "name: 'host-0'");
   EXPECT_FALSE(is_safe());
