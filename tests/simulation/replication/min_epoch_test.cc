@@ -117,8 +117,11 @@ TEST_P(MinEpochTest, DestinationResumesAndWritesWithoutDelay) {
   simulation.run_for(700ms);
 
   ASSERT_OK(second_host.run(second_host.group->get_destination().resume_released(release), 50ms));
-  EXPECT_OK(second_host.write_block(0, 2, 100ms));
-  EXPECT_GT(second_host.group->get_epoch(), kMinEpoch);
+  // A write to a log without a minimum can commit before the new epoch starts.
+  const Future<Result<>> write = second_host.start_write(0, 2);
+  ASSERT_TRUE(simulation.run_until(
+      [&] { return write.is_ready() && second_host.group->get_epoch() > kMinEpoch; }, 100ms));
+  EXPECT_OK(second_host.run(write.wait()));
 }
 
 TEST_P(MinEpochTest, SurrenderEndsTheDoubtOfTheSource) {
