@@ -49,8 +49,9 @@ void EarlyWriteback::release_slots() {
       if (status.dirty_bytes < slot.lowest_dirty_bytes) {
         slot = {status.dirty_bytes, get_time()};
       }
-      is_in_use = (group->is_writing_back_early() || group->get_outgoing() != nullptr) &&
-                  !status.is_converged && get_time() < slot.progress_time + kProgressTimeout;
+      is_in_use =
+          (group->get_convergence_gate().is_writing_back_early() || group->get_outgoing() != nullptr) &&
+          !status.is_converged && get_time() < slot.progress_time + kProgressTimeout;
     }
     entry = is_in_use ? std::next(entry) : slots_.erase(entry);
   }
@@ -102,7 +103,7 @@ void EarlyWriteback::start_groups() {
     } else if (group->get_outgoing() == nullptr ||
                get_writeback_status(*group).dirty_bytes > kMaxBypassShare * min_remaining_bytes) {
       if (!schedule_.should_repeat) {
-        group->defer_convergence();
+        group->get_convergence_gate().defer_convergence();
       }
       is_any_group_waiting = true;
       continue;
@@ -120,7 +121,7 @@ void EarlyWriteback::stop_groups() {
   slots_.clear();
   started_group_ids_.clear();
   for (const auto& [group_id, group] : groups_.get_groups()) {
-    group->stop_early_writeback();
+    group->get_convergence_gate().stop_early_writeback();
   }
 }
 

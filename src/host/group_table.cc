@@ -29,18 +29,6 @@ Result<HostedGroup*> GroupTable::add_group(const wire::GroupLayout& layout,
   if (groups_.contains(group_id)) {
     return make_error(ErrorCode::kUnavailable, "the host still has the group: group_id={}", group_id);
   }
-<<<<<<< released
-  auto group = std::make_unique<HostedGroup>(environment_, history_, consoles_, layout,
-                                             attachment_id.value_or(environment_.runtime.generate_random()),
-                                             [this, group_id] {
-                                               ++removed_group_count_;
-                                               groups_.extract(group_id);
-                                             });
-||||||| 3101ec1
-  auto group = std::make_unique<HostedGroup>(environment_, history_, consoles_, layout,
-                                             attachment_id.value_or(environment_.runtime.generate_random()),
-                                             [this, group_id] { groups_.extract(group_id); });
-=======
   auto group = std::make_unique<HostedGroup>(
       environment_, history_, consoles_, layout,
       attachment_id.value_or(AttachmentId(environment_.runtime.generate_random())),
@@ -48,12 +36,10 @@ Result<HostedGroup*> GroupTable::add_group(const wire::GroupLayout& layout,
   io_waits_.start_stall_checks();
   group->get_attachment().get_access().get_request_timer().set_observer(
       std::bind_front(&GroupTable::record_slow_request, this, group_id, std::ref(*group)));
->>>>>>> f59c5a9
   return groups_.emplace(group_id, std::move(group)).first->second.get();
 }
 
-<<<<<<< released
-Result<> GroupTable::admit_request(uint64_t group_id, uint64_t generation) {
+Result<> GroupTable::admit_request(GroupId group_id, uint64_t generation) {
   uint64_t& max_generation = generations_[group_id];
   if (generation < max_generation && is_guard_enabled("generation_check")) {
     return make_error(ErrorCode::kStaleEpoch,
@@ -62,13 +48,8 @@ Result<> GroupTable::admit_request(uint64_t group_id, uint64_t generation) {
   }
   max_generation = generation;
   return {};
-||||||| 3101ec1
-std::shared_ptr<const CommandDeadline> GroupTable::track_deadline(CommandDeadline deadline) {
-  std::erase_if(deadlines_, [](const auto& entry) { return entry.expired(); });
-  auto tracked = std::make_shared<CommandDeadline>(deadline);
-  deadlines_.push_back(tracked);
-  return tracked;
-=======
+}
+
 void GroupTable::record_restart(HostedGroup& group, GroupId group_id, TimePoint suspend_time) {
   const auto record_wait = [this, group_id, suspend_time] {
     if (suspend_time != TimePoint()) {
@@ -76,10 +57,11 @@ void GroupTable::record_restart(HostedGroup& group, GroupId group_id, TimePoint 
     }
   };
   record_wait();
-  group.watch_reconnection(get_time() - suspend_time, record_wait);
+  group.get_convergence_gate().watch_reconnection(get_time() - suspend_time, record_wait);
 }
 
 void GroupTable::remove_group(GroupId group_id) {
+  ++removed_group_count_;
   const auto node = groups_.extract(group_id);
   if (groups_.empty()) {
     io_waits_.stop_stall_checks();
@@ -89,7 +71,8 @@ void GroupTable::remove_group(GroupId group_id) {
 std::vector<GroupId> GroupTable::list_owned_vm_group_ids() const {
   std::vector<GroupId> group_ids;
   for (const auto& [group_id, group] : groups_) {
-    if (group->get_state() == wire::GROUP_STATE_OWNED && group->get_attachment().get_vm_spec()) {
+    if (group->get_life_cycle().get_reported_state() == wire::GROUP_STATE_OWNED &&
+        group->get_attachment().get_vm_spec()) {
       group_ids.push_back(group_id);
     }
   }
@@ -110,14 +93,6 @@ void GroupTable::record_slow_request(GroupId group_id, HostedGroup& group,
                         group.get_attachment().get_disk_name(request.disk_index));
 }
 
-std::shared_ptr<const CommandDeadline> GroupTable::track_deadline(CommandDeadline deadline) {
-  std::erase_if(deadlines_, [](const auto& entry) { return entry.expired(); });
-  auto tracked = std::make_shared<CommandDeadline>(deadline);
-  deadlines_.push_back(tracked);
-  return tracked;
->>>>>>> f59c5a9
-}
-
 void GroupTable::record_controller_lease(const ControllerLease& lease) {
   for (const auto& [group_id, group] : groups_) {
     group->record_controller_lease(lease);
@@ -128,26 +103,12 @@ void GroupTable::add_status(wire::HostStatus& status) {
   for (const auto& [group_id, group] : groups_) {
     group->get_attachment().get_access().get_request_timer().report_oldest_request();
     wire::GroupStatus& group_status = *status.add_groups() = group->get_status();
-<<<<<<< released
-    const replication::IoStall stall = group->describe_io_stall();
+    const ownership::IoStall stall = group->describe_io_stall();
     group_status.set_io_stall_reason(stall.reason);
     status.mutable_unreachable_server_ids()->Add(stall.server_ids.begin(), stall.server_ids.end());
-||||||| 3101ec1
-    if (group_status.state() == wire::GROUP_STATE_OWNED) {
-      const replication::IoStall stall = group->get_attachment().get_ownership().describe_io_stall();
-      group_status.set_io_stall_reason(stall.reason);
-      status.mutable_unreachable_server_ids()->Add(stall.server_ids.begin(), stall.server_ids.end());
-    }
-=======
-    if (group_status.state() == wire::GROUP_STATE_OWNED) {
-      const ownership::IoStall stall = group->get_attachment().get_ownership().describe_io_stall();
-      group_status.set_io_stall_reason(stall.reason);
-      status.mutable_unreachable_server_ids()->Add(stall.server_ids.begin(), stall.server_ids.end());
-    }
     if (group_status.is_vm_running()) {
       *status.add_group_loads() = group->get_load();
     }
->>>>>>> f59c5a9
     if (group->get_outgoing() != nullptr) {
       *status.add_migrations() = group->get_outgoing()->get_status();
     }
@@ -161,11 +122,11 @@ void GroupTable::resume_suspended_groups() {
   }
 }
 
-Task<bool> GroupTable::run_stop_step(std::function<Future<bool>(HostedGroup&)> start_step) {
+Task<bool> GroupTable::run_stop_step(std::function<Future<bool>(GroupSuspension&)> start_step) {
   std::vector<Future<bool>> results;
   results.reserve(groups_.size());
   for (const auto& [group_id, group] : groups_) {
-    results.push_back(start_step(*group));
+    results.push_back(start_step(group->get_suspension()));
   }
   bool has_succeeded = true;
   for (const Future<bool>& result : results) {
@@ -176,28 +137,26 @@ Task<bool> GroupTable::run_stop_step(std::function<Future<bool>(HostedGroup&)> s
 
 Task<> GroupTable::flush_while_serving() {
   is_stopping_ = false;
-  for (const auto& [group_id, group] : groups_) {
-    group->release_requests();
-  }
-  co_await run_stop_step(&HostedGroup::flush_while_serving);
+  co_await run_stop_step(&GroupSuspension::flush_while_serving);
 }
 
 Task<bool> GroupTable::hold_requests_and_flush(Duration timeout) {
   is_stopping_ = true;
-  return run_stop_step([timeout](HostedGroup& group) { return group.hold_requests_and_flush(timeout); });
+  return run_stop_step(
+      [timeout](GroupSuspension& suspension) { return suspension.hold_requests_and_flush(timeout); });
 }
 
 uint64_t GroupTable::get_max_suspended_size() const {
   uint64_t size = 0;
   for (const auto& [group_id, group] : groups_) {
-    size += group->get_max_suspended_size();
+    size += group->get_suspension().get_max_record_size();
   }
   return size;
 }
 
 uint64_t GroupTable::count_missing_restart_leases() const {
-  return std::ranges::count_if(groups_,
-                               [](const auto& entry) { return entry.second->needs_restart_lease(); });
+  return std::ranges::count_if(
+      groups_, [](const auto& entry) { return entry.second->get_suspension().needs_restart_lease(); });
 }
 
 Task<std::vector<SuspendedGroup>> GroupTable::suspend_groups() {

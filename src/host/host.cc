@@ -236,12 +236,8 @@ Task<Result<>> Host::suspend_groups() {
 
 Task<Result<>> Host::stop_shards() {
   reporter_.cancel_all();
-<<<<<<< released
   catalog_witness_.stop_writing();
-||||||| 3101ec1
-=======
   hook_server_.reset();
->>>>>>> f59c5a9
   return shards_.stop();
 }
 
@@ -325,15 +321,11 @@ void Host::register_control_requests(rpc::Server& server, Runtime& runtime) {
   route_by_group(wire::kFenceGroup, fence_group);
   route_by_group(wire::kReportResumption, report_resumption);
   route_by_group(wire::kUpdateLayout, update_layout);
-<<<<<<< released
   route_by_group(wire::kReadLogEnd, read_log_end);
-||||||| 3101ec1
-=======
   route_by_group(wire::kReplaceDisks, replace_disks);
   route_by_group(wire::kInspectDomain, inspect_domain);
   route_by_group(wire::kChangeDomain, change_domain);
   route_by_group(wire::kResizeDisk, resize_disk);
->>>>>>> f59c5a9
   route_by_group(wire::kStartMigration, start_migration);
   route_by_group(wire::kGetMigration, get_migration);
   route_by_group(wire::kCancelMigration, cancel_migration);
@@ -377,13 +369,9 @@ Task<Result<wire::HostStatus>> Host::collect_status() {
     CO_ASSIGN_OR_RETURN(const wire::HostStatus status, std::move(result));
     cache::add_stats(*total.mutable_cache(), status.cache());
     total.mutable_groups()->MergeFrom(status.groups());
-<<<<<<< released
     total.mutable_holder_incarnations()->MergeFrom(status.holder_incarnations());
-||||||| 3101ec1
-=======
     total.mutable_group_loads()->MergeFrom(status.group_loads());
     total.mutable_io_waits()->MergeFrom(status.io_waits());
->>>>>>> f59c5a9
     total.mutable_migrations()->MergeFrom(status.migrations());
     total.mutable_unreachable_server_ids()->MergeFrom(status.unreachable_server_ids());
   }
@@ -426,46 +414,19 @@ Task<Result<>> Host::send_report(Duration timeout) {
   directory_.adopt_cluster_id(ClusterId(response.cluster_id()));
   catalog_witness_.merge_witness(response.catalog());
   storage_check_.ping_servers(response.check_servers());
-<<<<<<< released
   const ControllerLease lease = make_controller_lease(status, response);
   run_lease_end_time_ = std::max(run_lease_end_time_, lease.end_time);
   const auto record_lease = [lease](HostShard& shard) -> Task<Result<>> {
-||||||| 3101ec1
-  const auto record_lease =
-      [lease = make_controller_lease(status, response)](HostShard& shard) -> Task<Result<>> {
-=======
-  const auto record_lease = [lease = make_controller_lease(status, response),
-                             status_time =
-                                 TimePoint(Duration(status.time_ns()))](HostShard& shard) -> Task<Result<>> {
->>>>>>> f59c5a9
     shard.groups.record_controller_lease(lease);
-    shard.groups.get_io_waits().erase_reported_waits(status_time);
+    shard.groups.get_io_waits().erase_reported_waits(lease.report_time);
     co_return {};
   };
   co_return co_await run_all(shards_.call_all(*runtimes_[0], record_lease));
 }
 
-// A witness that waited for the host's next request would quarantine a rolled-back shard at an arbitrary
-// time, possibly while another member of its logs is lost.
-Task<> Host::report_witnesses() {
-  const wire::WitnessList list = directory_.list_unreported_witnesses();
-  if (!list.witnesses().empty() && co_await controller_.call(wire::kReportWitnesses, list, kReportTimeout)) {
-    directory_.mark_as_reported(list);
-  }
-}
-
 Task<> Host::send_periodic_reports() {
   while (true) {
-<<<<<<< released
     const Result<> sent = co_await send_report(kReportTimeout);
-||||||| 3101ec1
-    const Result<> sent = co_await send_report();
-=======
-    const Result<> sent = co_await send_report();
-    if (sent) {
-      co_await report_witnesses();
-    }
->>>>>>> f59c5a9
     co_await sleep_for(sent ? wire::kReportInterval : kReportRetryInterval);
   }
 }

@@ -33,7 +33,6 @@ class Host {
   void register_control_requests(rpc::Server& server, Runtime& runtime);
   size_t get_shard_index(GroupId group_id) const;
   Task<Result<wire::HostStatus>> collect_status();
-<<<<<<< released
   Task<Result<wire::HostStatus>> fence_commands();
   Task<uint64_t> sum_over_shards(uint64_t (GroupTable::*get_value)() const);
   Task<> prepare_suspension(CleanStopWriter& writer);
@@ -41,14 +40,6 @@ class Host {
   Task<uint64_t> wait_for_restart_leases(TimePoint deadline);
   // `timeout` applies to each controller.
   Task<Result<>> send_report(Duration timeout);
-||||||| 3101ec1
-  Task<Result<wire::HostStatus>> fence_commands(wire::CordonState cordons);
-  Task<Result<>> send_report();
-=======
-  Task<Result<wire::HostStatus>> fence_commands(wire::CordonState cordons);
-  Task<Result<>> send_report();
-  Task<> report_witnesses();
->>>>>>> f59c5a9
   Task<> send_periodic_reports();
   // Adds the shards' witnesses to directory_.
   Task<> collect_witnesses();

@@ -89,17 +89,11 @@ Task<Result<>> run_host(daemon::Context& context, HostOptions options, DriverOpt
   options.platform = common.platform;
   options.get_certificate_expiry_time_ns = [&context] { return context.get_certificate_expiry_time_ns(); };
   options.boot_id = uring::read_boot_id();
-<<<<<<< released
   CO_ASSIGN_OR_RETURN(std::vector<std::string> machine_addresses, uring::list_interface_addresses());
   options.get_machine_addresses = [&machine_addresses] { return machine_addresses; };
   TaskScope tasks;
   tasks.spawn(refresh_machine_addresses(*context.get_runtimes()[0], machine_addresses));
-||||||| 3101ec1
-  CO_ASSIGN_OR_RETURN(options.machine_addresses, uring::list_interface_addresses());
-=======
-  CO_ASSIGN_OR_RETURN(options.machine_addresses, uring::list_interface_addresses());
   options.link_bytes_per_second = common.get_link_speed();
->>>>>>> f59c5a9
   options.listen_address = common.listen_address;
   options.advertise_address = common.advertise_address;
   options.controller_addresses = common.controller_addresses;

@@ -77,11 +77,14 @@ Result<> Attachment::check_removed_disks_are_unused(const wire::GroupLayout& lay
   return {};
 }
 
-Result<> Attachment::replace_disks(std::shared_ptr<DiskSet> disks) {
+void Attachment::replace_disks(std::shared_ptr<DiskSet> disks) {
   disks->get_ownership().set_pinned(get_ownership().is_pinned());
   access_.replace_disks(std::move(disks));
   observe_storage_lease();
   update_exports();
+}
+
+Result<> Attachment::pass_disks_to_vm() {
   if (!vm_) {
     return {};
   }
@@ -101,6 +104,33 @@ std::vector<std::string> Attachment::get_nbd_uris() const {
     uris.push_back(nbd::format_uri({disk.export_name, disk.socket_path}));
   }
   return uris;
+}
+
+wire::OpenGroupRequest Attachment::get_definition() const {
+  wire::OpenGroupRequest definition;
+  *definition.mutable_layout() = get_ownership().get_layout();
+  if (vm_spec_) {
+    *definition.mutable_vm() = *vm_spec_;
+  }
+  return definition;
+}
+
+void Attachment::add_vm_status(wire::GroupStatus& status) const {
+  if (!vm_) {
+    return;
+  }
+  vm_->add_condition(status);
+  if (!vm_spec_->has_qemu()) {
+    return;
+  }
+  status.set_domain_digest(vm_spec_->qemu().domain().digest());
+  *status.mutable_machine() = vm_spec_->qemu().machine();
+  if (status.is_vm_running() && run_lease_.has_expired()) {
+    status.set_vm_condition(wire::VM_CONDITION_PAUSED);
+    status.set_vm_reason(
+        "the supervisor stopped the guest, because its host reached neither storage nor a controller; it "
+        "continues when the host regains the disks");
+  }
 }
 
 size_t Attachment::count_unconnected_disks() const {

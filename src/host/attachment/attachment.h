@@ -30,6 +30,8 @@ class Attachment {
   RunLease& get_run_lease() { return run_lease_; }
   const RunLease& get_run_lease() const { return run_lease_; }
   std::vector<std::string> get_nbd_uris() const;
+  // The layout and the VM.
+  wire::OpenGroupRequest get_definition() const;
   size_t count_unconnected_disks() const;
   std::string get_disk_name(size_t index) const {
     return index < exports_.size() ? exports_[index].disk_name : "";
@@ -40,14 +42,17 @@ class Attachment {
   // Fails if a disk that `layout` lacks has a client.
   Result<> check_removed_disks_are_unused(const wire::GroupLayout& layout) const;
   // Keeps the connections to the disks that both sets have. Precondition: the requests are quiesced.
-  // An error means that the VM has not accepted the new set.
-  Result<> replace_disks(std::shared_ptr<DiskSet> disks);
+  void replace_disks(std::shared_ptr<DiskSet> disks);
+  // Must follow replace_disks, and may be repeated. An error means that the VM has not accepted the disks.
+  Result<> pass_disks_to_vm();
   // Closes the connections and cancels their requests.
   void remove_exports();
 
   // Null for a standalone disk.
   hypervisor::VirtualMachine* get_vm() const { return vm_.get(); }
   const std::optional<wire::VmSpec>& get_vm_spec() const { return vm_spec_; }
+  // Adds the condition and the machine of the VM, if there is one. It reads status.is_vm_running.
+  void add_vm_status(wire::GroupStatus& status) const;
   Task<Result<>> boot_vm(wire::VmSpec spec);
   Task<Result<>> create_incoming_vm(wire::VmSpec spec,
                                     std::optional<hypervisor::ExternalStart> external_start);

@@ -56,7 +56,7 @@ Task<> HostDirectory::load_files() {
   wire::WitnessList list;
   co_await wire::read_witness_file(file_system_, get_witness_path(options_), list);
   for (const wire::ServerWitness& witness : list.witnesses()) {
-    witnesses_[{ServerId(witness.server_id()), witness.shard_index()}].witness = witness;
+    witnesses_[{ServerId(witness.server_id()), witness.shard_index()}] = witness;
   }
 }
 
@@ -78,44 +78,17 @@ void HostDirectory::adopt_cluster_id(ClusterId cluster_id) {
 std::vector<wire::ServerWitness> HostDirectory::list_witnesses() const {
   std::vector<wire::ServerWitness> witnesses;
   witnesses.reserve(witnesses_.size());
-  for (const auto& [key, entry] : witnesses_) {
-    witnesses.push_back(entry.witness);
+  for (const auto& [key, witness] : witnesses_) {
+    witnesses.push_back(witness);
   }
   return witnesses;
 }
 
-<<<<<<< released
 void HostDirectory::add_witnesses(const std::vector<wire::ServerWitness>& witnesses) {
-||||||| 3101ec1
-Task<> HostDirectory::save_witnesses(std::vector<wire::ServerWitness> witnesses) {
-=======
-wire::WitnessList HostDirectory::list_unreported_witnesses() const {
-  wire::WitnessList list;
-  for (const auto& [key, entry] : witnesses_) {
-    if (entry.is_idle && entry.witness.durable_counter() > entry.reported_counter) {
-      *list.add_witnesses() = entry.witness;
-    }
-  }
-  return list;
-}
-
-void HostDirectory::mark_as_reported(const wire::WitnessList& list) {
-  for (const wire::ServerWitness& witness : list.witnesses()) {
-    witnesses_.at({ServerId(witness.server_id()), witness.shard_index()}).reported_counter =
-        witness.durable_counter();
-  }
-}
-
-Task<> HostDirectory::save_witnesses(std::vector<wire::ServerWitness> witnesses) {
-  for (auto& [key, entry] : witnesses_) {
-    entry.is_idle = true;
-  }
->>>>>>> f59c5a9
   for (const wire::ServerWitness& witness : witnesses) {
-    if (WitnessEntry& entry = witnesses_[{ServerId(witness.server_id()), witness.shard_index()}];
-        witness.durable_counter() > entry.witness.durable_counter()) {
-      entry.witness = witness;
-      entry.is_idle = false;
+    if (wire::ServerWitness& highest = witnesses_[{ServerId(witness.server_id()), witness.shard_index()}];
+        witness.durable_counter() > highest.durable_counter()) {
+      highest = witness;
       has_unsaved_witnesses_ = true;
     }
   }
@@ -127,8 +100,8 @@ Task<> HostDirectory::save_witnesses() {
     co_return;
   }
   wire::WitnessList list;
-  for (const auto& [key, entry] : witnesses_) {
-    *list.add_witnesses() = entry.witness;
+  for (const auto& [key, witness] : witnesses_) {
+    *list.add_witnesses() = witness;
   }
   const Result<> saved = co_await wire::write_witness_file(file_system_, get_witness_path(options_), list);
   if (!saved) {

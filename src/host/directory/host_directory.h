@@ -27,35 +27,17 @@ class HostDirectory {
   void adopt_cluster_id(ClusterId cluster_id);
 
   std::vector<wire::ServerWitness> list_witnesses() const;
-<<<<<<< released
   // Keeps the highest counter of each storage shard.
   void add_witnesses(const std::vector<wire::ServerWitness>& witnesses);
   // Stores them if one has risen. Calls may overlap.
   Task<> save_witnesses();
-||||||| 3101ec1
-  // Stores the highest counter of each storage shard, if one has risen.
-  Task<> save_witnesses(std::vector<wire::ServerWitness> witnesses);
-=======
-  // Stores the highest counter of each storage shard, if one has risen.
-  Task<> save_witnesses(std::vector<wire::ServerWitness> witnesses);
-  // Those that the last save did not raise, and that no controller has received. No request may be carrying
-  // them to their shards.
-  wire::WitnessList list_unreported_witnesses() const;
-  void mark_as_reported(const wire::WitnessList& list);
->>>>>>> f59c5a9
 
  private:
-  struct WitnessEntry {
-    wire::ServerWitness witness;
-    bool is_idle = true;
-    uint64_t reported_counter = 0;
-  };
-
   FileSystem& file_system_;
   const HostOptions& options_;
   HostIdentity identity_;
   // By server ID and shard index.
-  std::map<std::pair<ServerId, uint32_t>, WitnessEntry> witnesses_;
+  std::map<std::pair<ServerId, uint32_t>, wire::ServerWitness> witnesses_;
   bool has_unsaved_witnesses_ = false;
   Semaphore witness_file_mutex_{1};
   TaskScope identity_scope_;

@@ -82,10 +82,6 @@ Task<Result<>> Drivers::start_probes() {
 void Drivers::add_status(wire::HostStatus& status) const {
   *status.mutable_qemu() = qemu_probe_.get_support();
   bridge_probe_.add_bridges(*status.mutable_qemu());
-}
-
-void Drivers::add_status(wire::HostStatus& status) const {
-  *status.mutable_qemu() = qemu_probe_.get_support();
   if (domain_scanner_) {
     status.mutable_qemu()->set_has_libvirt(true);
     const std::vector<std::string>& names = domain_scanner_->get_unmanaged_names();

@@ -24,15 +24,9 @@ class Drivers {
       : guest_process_(runtimes, host, options.guest_process),
         qemu_options_(options.qemu),
         qemu_directory_(host.socket_directory + "/qemu"),
-<<<<<<< released
         qemu_probe_(*runtimes[0], qemu_options_, qemu_directory_),
         bridge_probe_(*runtimes[0], qemu_options_, qemu_directory_) {
-||||||| 3101ec1
-        qemu_probe_(*runtimes[0], qemu_options_, qemu_directory_) {
-=======
-        qemu_probe_(*runtimes[0], qemu_options_, qemu_directory_) {
     qemu_options_.host_name = host.name;
->>>>>>> f59c5a9
     qemu_options_.supervisor_socket_path = host.socket_directory + "/supervisor.sock";
     if (!qemu_options_.libvirt_uri.empty()) {
       domain_scanner_.emplace(*runtimes[0], qemu_options_.libvirt_uri);
@@ -59,13 +53,9 @@ class Drivers {
   qemu::Options qemu_options_;
   std::string qemu_directory_;
   qemu::SupportProbe qemu_probe_;
-<<<<<<< released
   qemu::BridgeProbe bridge_probe_;
   qemu::DetachedProcesses detached_processes_;
-||||||| 3101ec1
-=======
   std::optional<qemu::DomainScanner> domain_scanner_;
->>>>>>> f59c5a9
 };
 
 }  // namespace handoff::host

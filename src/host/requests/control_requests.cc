@@ -20,8 +20,22 @@ constexpr Duration kDomainChangeTimeout = 1min;
 constexpr Duration kGuestResizeTimeout = 30s;
 
 // A controller of version 0.2 sends no generation.
-Result<> admit_request(GroupTable& table, uint64_t group_id, const auto& request) {
+Result<> admit_request(GroupTable& table, GroupId group_id, const auto& request) {
   return request.has_generation() ? table.admit_request(group_id, request.generation().number()) : Result<>();
+}
+
+// For a request that must be admitted again after a wait.
+std::function<Result<>()> bind_admission(GroupTable& table, GroupId group_id, const auto& request) {
+  return [&table, group_id, request] { return admit_request(table, group_id, request); };
+}
+
+// The next start reopens a suspended group, although it has left the table.
+Result<> check_not_stopping(const GroupTable& table, GroupId group_id) {
+  if (table.is_stopping()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the host is stopping; repeat the command after its restart: group_id={}", group_id);
+  }
+  return {};
 }
 
 migration::OutgoingMigration* find_outgoing(GroupTable& table, GroupId group_id, MigrationId migration_id) {
@@ -56,7 +70,7 @@ Result<> check_repeated_open(HostedGroup& group, wire::OpenMode mode) {
                     status.group_id(), wire::get_enum_name(status.state()));
 }
 
-Task<Result<wire::CloseGroupResponse>> close_if_present(GroupTable& table, uint64_t group_id) {
+Task<Result<wire::CloseGroupResponse>> close_if_present(GroupTable& table, GroupId group_id) {
   Result<HostedGroup*> group = table.find_group(group_id);
   if (!group) {
     co_return {};
@@ -64,8 +78,8 @@ Task<Result<wire::CloseGroupResponse>> close_if_present(GroupTable& table, uint6
   if (auto result = co_await (*group)->request_close().wait_until(get_time() + kCloseResponseTimeout)) {
     co_return *result;
   }
-  CO_ASSIGN_OR_RETURN(const HostedGroup* closing, table.find_group(group_id));
-  const Error& close_error = closing->get_close_error();
+  CO_ASSIGN_OR_RETURN(HostedGroup * closing, table.find_group(group_id));
+  const Error& close_error = closing->get_closing().get_last_error();
   if (close_error.code == ErrorCode::kNoSpace) {
     co_return make_error(
         close_error.code,
@@ -73,27 +87,21 @@ Task<Result<wire::CloseGroupResponse>> close_if_present(GroupTable& table, uint6
         "them. Free space, or drop them with --discard-unflushed",
         close_error.message);
   }
-<<<<<<< released
   co_return make_error(ErrorCode::kTimeout,
                        "the disks are still being detached, which the host completes by itself: {}",
-                       obstacle.message);
-||||||| 3101ec1
-  co_return make_error(ErrorCode::kTimeout, "the disks are still being detached: {}", obstacle.message);
-=======
-  co_return make_error(ErrorCode::kTimeout, "the disks are still being detached: {}", close_error.message);
->>>>>>> f59c5a9
+                       close_error.message);
 }
 
 // A close cannot be revoked. It also removes the exports, through which a discard can free space. The caller
 // may be gone after any wait, so only a later request begins the close. kTimeout asks for that request.
 Task<Result<wire::CloseGroupResponse>> advance_close_preparation(GroupTable& table, HostedGroup& group,
-                                                                 uint64_t group_id) {
+                                                                 GroupId group_id) {
   const TimePoint deadline = get_time() + kPreparationResponseTimeout;
-  const auto result = co_await group.prepare_close(deadline).wait_until(deadline);
+  const auto result = co_await group.get_closing().prepare_close(deadline).wait_until(deadline);
   if (!result) {
     const Result<HostedGroup*> current = table.find_group(group_id);
     co_return make_error(ErrorCode::kTimeout, "{}; the disk stays attached",
-                         (current ? (*current)->get_close_obstacle() : current.error()).message);
+                         (current ? (*current)->get_closing().get_last_error() : current.error()).message);
   }
   if (*result) {
     co_return make_error(ErrorCode::kTimeout, "the flush has only just ended; the disk stays attached");
@@ -105,6 +113,27 @@ Task<Result<wire::CloseGroupResponse>> advance_close_preparation(GroupTable& tab
                          result->error().message);
   }
   co_return Failure(result->error());
+}
+
+// Gives the group the disks of request.layout(), after any change that is in progress.
+template <typename Request>
+Task<Result<ownership::FinalPositions>> change_disks(GroupTable& table, Request request) {
+  const GroupId group_id{request.layout().group_id()};
+  CO_RETURN_IF_ERROR(wire::validate_layout(request.layout()));
+  const DiskChange change{.layout = request.layout(),
+                          .generation = request.generation().number(),
+                          .check_request = bind_admission(table, group_id, request)};
+  while (true) {
+    CO_RETURN_IF_ERROR(change.check_request());
+    CO_RETURN_IF_ERROR(check_not_stopping(table, group_id));
+    CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(group_id));
+    const auto* changing = group->get_life_cycle().template find_state<group_state::ChangingDisks>();
+    if (changing == nullptr) {
+      group->request_disk_change(change);
+      co_return co_await change.result.wait();
+    }
+    std::ignore = co_await changing->change.result.wait();
+  }
 }
 
 }  // namespace
@@ -140,30 +169,26 @@ Task<Result<wire::GroupStatus>> open_group(GroupTable& table, wire::OpenGroupReq
 }
 
 Task<Result<wire::CloseGroupResponse>> close_group(GroupTable& table, wire::CloseGroupRequest request) {
-  CO_RETURN_IF_ERROR(admit_request(table, request.group_id(), request));
-  // The next start reopens a suspended group, although it has left the table.
-  if (table.is_stopping()) {
-    co_return make_error(ErrorCode::kUnavailable,
-                         "the host is stopping; repeat the command after its restart: group_id={}",
-                         request.group_id());
+  const GroupId group_id{request.group_id()};
+  CO_RETURN_IF_ERROR(admit_request(table, group_id, request));
+  CO_RETURN_IF_ERROR(check_not_stopping(table, group_id));
+  if (const auto group = table.find_group(group_id); group && request.discard_if_full()) {
+    (*group)->get_closing().allow_discard_if_full();
+  } else if (group && (*group)->get_closing().needs_preparation()) {
+    co_return co_await advance_close_preparation(table, **group, group_id);
   }
-  if (const auto group = table.find_group(GroupId(request.group_id())); group && request.discard_if_full()) {
-    (*group)->allow_discard_if_full();
-  } else if (group && (*group)->needs_close_preparation()) {
-    co_return co_await advance_close_preparation(table, **group, request.group_id());
-  }
-  co_return co_await close_if_present(table, request.group_id());
+  co_return co_await close_if_present(table, group_id);
 }
 
 Task<Result<wire::OpenGroupRequest>> describe_group(GroupTable& table, wire::DescribeGroupRequest request) {
-  CO_ASSIGN_OR_RETURN(const HostedGroup* group, table.find_group(GroupId(request.group_id())));
-  co_return group->get_definition();
+  CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(GroupId(request.group_id())));
+  co_return group->get_attachment().get_definition();
 }
 
 Task<Result<wire::Empty>> fence_group(GroupTable& table, wire::FenceGroupRequest request) {
-  CO_RETURN_IF_ERROR(admit_request(table, request.group_id(), request));
-  if (const auto group = table.find_group(request.group_id())) {
-    (*group)->get_attachment().get_ownership().raise_epoch(request.min_epoch());
+  CO_RETURN_IF_ERROR(admit_request(table, GroupId(request.group_id()), request));
+  if (const auto group = table.find_group(GroupId(request.group_id()))) {
+    (*group)->get_attachment().get_ownership().raise_epoch(Epoch(request.min_epoch()));
   }
   co_return wire::Empty();
 }
@@ -175,21 +200,17 @@ Task<Result<wire::Empty>> update_layout(GroupTable& table, wire::UpdateLayoutReq
   co_return wire::Empty();
 }
 
-<<<<<<< released
 Task<Result<wire::LogEnd>> read_log_end(GroupTable& table, wire::ReadLogEndRequest request) {
-  CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(request.group_id()));
+  CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(GroupId(request.group_id())));
   co_return group->get_attachment().get_ownership().read_log_end(request.log());
 }
 
-||||||| 3101ec1
-=======
-Task<Result<wire::GroupStatus>> replace_disks(GroupTable& table, wire::ReplaceDisksRequest request) {
-  CO_RETURN_IF_ERROR(CommandDeadline(request).check_not_expired());
-  CO_RETURN_IF_ERROR(wire::validate_layout(request.layout()));
-  CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(GroupId(request.layout().group_id())));
-  CO_RETURN_IF_ERROR(co_await group->request_disk_change(request.layout()).wait());
-  CO_ASSIGN_OR_RETURN(group, table.find_group(GroupId(request.layout().group_id())));
-  co_return group->get_status();
+Task<Result<wire::ReplaceDisksResponse>> replace_disks(GroupTable& table, wire::ReplaceDisksRequest request) {
+  wire::ReplaceDisksResponse response;
+  CO_ASSIGN_OR_RETURN(*response.mutable_final_positions(), co_await change_disks(table, request));
+  CO_ASSIGN_OR_RETURN(const HostedGroup* group, table.find_group(GroupId(request.layout().group_id())));
+  *response.mutable_status() = group->get_status();
+  co_return response;
 }
 
 Task<Result<wire::InspectDomainResponse>> inspect_domain(GroupTable& table,
@@ -203,39 +224,31 @@ Task<Result<wire::InspectDomainResponse>> inspect_domain(GroupTable& table,
 }
 
 Task<Result<wire::ChangeDomainResponse>> change_domain(GroupTable& table, wire::ChangeDomainRequest request) {
-  CO_RETURN_IF_ERROR(CommandDeadline(request).check_not_expired());
-  CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(GroupId(request.group_id())));
+  const GroupId group_id{request.group_id()};
+  const auto admit_change = bind_admission(table, group_id, request);
+  CO_RETURN_IF_ERROR(admit_change());
+  CO_RETURN_IF_ERROR(check_not_stopping(table, group_id));
+  CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(group_id));
   const auto apply_change = [request](VirtualMachine& vm) { return vm.change_domain(request); };
-  co_return co_await run_with_timeout(group->call_vm<wire::ChangeDomainResponse>(apply_change).wait(),
-                                      kDomainChangeTimeout, "changing the domain");
+  co_return co_await run_with_timeout(
+      group->get_vm_calls().change_vm<wire::ChangeDomainResponse>(admit_change, apply_change).wait(),
+      kDomainChangeTimeout, "changing the domain");
 }
 
 Task<Result<wire::Empty>> resize_disk(GroupTable& table, wire::ResizeDiskRequest request) {
-  CO_RETURN_IF_ERROR(CommandDeadline(request).check_not_expired());
-  CO_RETURN_IF_ERROR(wire::validate_layout(request.layout()));
-  CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(GroupId(request.layout().group_id())));
-  if (!group->has_disk_sizes(request.layout())) {
-    CO_RETURN_IF_ERROR(co_await group->request_disk_change(request.layout()).wait());
-    CO_ASSIGN_OR_RETURN(group, table.find_group(GroupId(request.layout().group_id())));
-  }
-  // The change of an earlier request may not have committed yet.
-  if (!group->is_idle_owner()) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "the group is migrating, closing or changing its disks: group_id={}",
-                         request.layout().group_id());
-  }
-  attachment::Attachment& attachment = group->get_attachment();
+  const GroupId group_id{request.layout().group_id()};
+  CO_RETURN_IF_ERROR(co_await change_disks(table, request));
+  CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(group_id));
   if (group->get_status().is_vm_running()) {
-    const auto resize_device = [&attachment, name = request.disk_name()](VirtualMachine&) {
-      return attachment.resize_guest_disk(name);
-    };
-    CO_RETURN_IF_ERROR(co_await run_with_timeout(group->call_vm<void>(resize_device).wait(),
-                                                 kGuestResizeTimeout, "resizing the guest's device"));
+    const auto resize_device = [&attachment = group->get_attachment(), name = request.disk_name()](
+                                   VirtualMachine& /*vm*/) { return attachment.resize_guest_disk(name); };
+    CO_RETURN_IF_ERROR(co_await run_with_timeout(
+        group->get_vm_calls().change_vm<void>(bind_admission(table, group_id, request), resize_device).wait(),
+        kGuestResizeTimeout, "resizing the guest's device"));
   }
   co_return wire::Empty();
 }
 
->>>>>>> f59c5a9
 Task<Result<wire::MigrationStatus>> start_migration(GroupTable& table, wire::StartMigrationRequest request) {
   const GroupId group_id{request.layout().group_id()};
   if (auto known = find_migration(table, group_id, MigrationId(request.migration_id()))) {
@@ -281,7 +294,8 @@ Task<Result<wire::Empty>> cancel_migration(GroupTable& table, wire::CancelMigrat
 }
 
 Task<Result<wire::Empty>> report_resumption(GroupTable& table, wire::GetMigrationRequest request) {
-  if (auto* outgoing = find_outgoing(table, request.group_id(), request.migration_id())) {
+  if (auto* outgoing =
+          find_outgoing(table, GroupId(request.group_id()), MigrationId(request.migration_id()))) {
     outgoing->record_resumption();
   }
   co_return wire::Empty();
@@ -298,8 +312,9 @@ Task<Result<wire::ReadConsoleResponse>> read_console(GroupTable& table, wire::Re
   const auto read_output = [offset = request.offset()](VirtualMachine& vm) {
     return read_vm_console(vm, offset);
   };
-  co_return co_await run_with_timeout(group->call_vm<wire::ReadConsoleResponse>(read_output).wait(),
-                                      kVmCallTimeout, "reading the console");
+  co_return co_await run_with_timeout(
+      group->get_vm_calls().call_vm<wire::ReadConsoleResponse>(read_output).wait(), kVmCallTimeout,
+      "reading the console");
 }
 
 Task<Result<wire::GetResponseDelayResponse>> get_response_delay(GroupTable& table,
@@ -319,12 +334,13 @@ Task<Result<wire::GetResponseDelayResponse>> get_response_delay(GroupTable& tabl
     response.set_delay_ns((co_await vm.wait_for_response_delay()).count());
     co_return response;
   };
-  co_return co_await run_with_timeout(group->call_vm<wire::GetResponseDelayResponse>(wait_for_delay).wait(),
-                                      kVmCallTimeout, "waiting for the guest's response");
+  co_return co_await run_with_timeout(
+      group->get_vm_calls().call_vm<wire::GetResponseDelayResponse>(wait_for_delay).wait(), kVmCallTimeout,
+      "waiting for the guest's response");
 }
 
 Task<Result<wire::Empty>> press_power_button(GroupTable& table, wire::PressPowerButtonRequest request) {
-  const auto admit_press = [&table, request] { return admit_request(table, request.group_id(), request); };
+  const auto admit_press = bind_admission(table, GroupId(request.group_id()), request);
   CO_RETURN_IF_ERROR(admit_press());
   CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(GroupId(request.group_id())));
   // Only the check has a timeout: after one of the press, the answer would be an error and the press could
@@ -334,7 +350,7 @@ Task<Result<wire::Empty>> press_power_button(GroupTable& table, wire::PressPower
         co_await run_with_timeout(vm.check_responsive(), kVmCallTimeout, "querying the hypervisor"));
     co_return co_await vm.press_power_button(admit_press);
   };
-  CO_RETURN_IF_ERROR(co_await group->call_vm<void>(press_button).wait());
+  CO_RETURN_IF_ERROR(co_await group->get_vm_calls().call_vm<void>(press_button).wait());
   co_return wire::Empty();
 }
 

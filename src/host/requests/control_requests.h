@@ -11,16 +11,12 @@ Task<Result<wire::CloseGroupResponse>> close_group(GroupTable& table, wire::Clos
 Task<Result<wire::OpenGroupRequest>> describe_group(GroupTable& table, wire::DescribeGroupRequest request);
 Task<Result<wire::Empty>> fence_group(GroupTable& table, wire::FenceGroupRequest request);
 Task<Result<wire::Empty>> update_layout(GroupTable& table, wire::UpdateLayoutRequest request);
-<<<<<<< released
 Task<Result<wire::LogEnd>> read_log_end(GroupTable& table, wire::ReadLogEndRequest request);
-||||||| 3101ec1
-=======
-Task<Result<wire::GroupStatus>> replace_disks(GroupTable& table, wire::ReplaceDisksRequest request);
+Task<Result<wire::ReplaceDisksResponse>> replace_disks(GroupTable& table, wire::ReplaceDisksRequest request);
 Task<Result<wire::InspectDomainResponse>> inspect_domain(GroupTable& table,
                                                          wire::InspectDomainRequest request);
 Task<Result<wire::ChangeDomainResponse>> change_domain(GroupTable& table, wire::ChangeDomainRequest request);
 Task<Result<wire::Empty>> resize_disk(GroupTable& table, wire::ResizeDiskRequest request);
->>>>>>> f59c5a9
 Task<Result<wire::MigrationStatus>> start_migration(GroupTable& table, wire::StartMigrationRequest request);
 Task<Result<wire::MigrationStatus>> get_migration(GroupTable& table, wire::GetMigrationRequest request);
 Task<Result<wire::Empty>> cancel_migration(GroupTable& table, wire::CancelMigrationRequest request);

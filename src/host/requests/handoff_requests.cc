@@ -1,5 +1,6 @@
 #include "host/requests/handoff_requests.h"
 
+#include "host/disk_change.h"
 #include "host/migration/link_probe.h"
 #include "host/migration/memory_listener.h"
 #include "protocol/membership.h"
@@ -47,10 +48,11 @@ Task<> supersede_other_attempt(GroupTable& table, GroupId group_id, MigrationId 
 Task<Result<Reply<wire::PrepareResponse>>> prepare_handoff(GroupTable& table, wire::PrepareRequest request) {
   CO_RETURN_IF_ERROR(wire::validate_layout(request.layout()));
   const GroupId group_id{request.layout().group_id()};
-  if (table.get_history().find_outcome(request.migration_id()) == nullptr) {
-    co_await supersede_other_attempt(table, group_id, request.migration_id());
+  const MigrationId migration_id{request.migration_id()};
+  if (table.get_history().find_outcome(migration_id) == nullptr) {
+    co_await supersede_other_attempt(table, group_id, migration_id);
   }
-  if (table.get_history().find_outcome(request.migration_id()) != nullptr) {
+  if (table.get_history().find_outcome(migration_id) != nullptr) {
     co_return make_error(ErrorCode::kFailedPrecondition, "the controller has ended migration_id={}",
                          request.migration_id());
   }
@@ -62,9 +64,8 @@ Task<Result<Reply<wire::PrepareResponse>>> prepare_handoff(GroupTable& table, wi
   if (!group) {
     CO_ASSIGN_OR_RETURN(group, table.add_group(request.layout(), request.known_status()));
     (*group)->receive_handoff(request);
-  } else if ((*group)->get_incoming() == nullptr &&
-             (*group)->get_status().state() == wire::GROUP_STATE_INCOMING) {
-    if (!(*group)->has_disk_sizes(request.layout())) {
+  } else if ((*group)->get_life_cycle().is_in<group_state::Incoming>()) {
+    if (!has_same_disks((*group)->get_attachment().get_ownership().get_layout(), request.layout())) {
       co_return make_error(ErrorCode::kFailedPrecondition,
                            "the incoming export has another size than the owner's; detach it: group_id={}",
                            group_id);
@@ -109,15 +110,12 @@ Task<Result<Reply<wire::Empty>>> check_handoff(GroupTable& table, Call<wire::Han
   co_return Reply<wire::Empty>{};
 }
 
-<<<<<<< released
 Task<Result<Reply<wire::CheckNetworkResponse>>> check_network(GroupTable& table, Call<wire::HandoffId> call) {
   CO_ASSIGN_OR_RETURN(IncomingMigration * incoming, find_incoming(table, call.message));
   CO_ASSIGN_OR_RETURN(auto response, incoming->poll_network());
   co_return Reply<wire::CheckNetworkResponse>{std::move(response)};
 }
 
-||||||| 3101ec1
-=======
 Task<Result<Reply<wire::Empty>>> admit_handoff(GroupTable& table, Call<wire::HandoffId> call) {
   CO_ASSIGN_OR_RETURN(IncomingMigration * incoming, find_incoming(table, call.message));
   incoming->record_admission();
@@ -132,7 +130,6 @@ Task<Result<Reply<wire::ReserveSwitchoverResponse>>> reserve_switchover(
   co_return reply;
 }
 
->>>>>>> f59c5a9
 Task<Result<Reply<wire::Empty>>> acquire_handoff(GroupTable& table, Call<wire::AcquireRequest> call) {
   CO_ASSIGN_OR_RETURN(IncomingMigration * incoming, find_incoming(table, call.message.id()));
   CO_RETURN_IF_ERROR(co_await incoming->request_acquire(std::move(call.message)).wait());
@@ -221,16 +218,12 @@ void register_handoff_requests(rpc::Server& server, GroupTable& table,
   server.register_handler(wire::kWriteMemoryStream, std::bind_front(write_memory_stream, std::ref(table)));
   server.register_handler(wire::kReadMemoryStream, std::bind_front(read_memory_stream, std::ref(table)));
   server.register_handler(wire::kCheckHandoff, std::bind_front(check_handoff, std::ref(table)));
-<<<<<<< released
   server.register_handler(wire::kCheckNetwork, std::bind_front(check_network, std::ref(table)));
   server.register_handler(
       wire::kMeasureLink,
       [](Call<wire::Empty> /*call*/) -> Task<Result<Reply<wire::Empty>>> { co_return Reply<wire::Empty>{}; });
-||||||| 3101ec1
-=======
   server.register_handler(wire::kAdmitHandoff, std::bind_front(admit_handoff, std::ref(table)));
   server.register_handler(wire::kReserveSwitchover, std::bind_front(reserve_switchover, std::ref(table)));
->>>>>>> f59c5a9
   server.register_handler(wire::kAcquireHandoff, std::bind_front(acquire_handoff, std::ref(table)));
   server.register_handler(wire::kCommitHandoff, std::bind_front(commit_handoff, std::ref(table)));
   server.register_handler(wire::kRevokeCommit, std::bind_front(revoke_commit, std::ref(table)));

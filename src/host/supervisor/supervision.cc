@@ -126,22 +126,14 @@ Supervision::Supervision(SupervisorOptions options, Registration registration,
   deadline_->set_observer(update_timer);
 }
 
-<<<<<<< released
-void Supervision::register_process(SharedDescriptor connection) {
-  connection_ = std::move(connection);
-||||||| 3101ec1
-Result<> Supervision::register_process() {
-  ASSIGN_OR_RETURN(connection_, connect_or_start_supervisor(options_));
-=======
 // A failed send means that the supervisor has exited.
 void Supervision::release_process() const {
   registration_.timer.set_deadline(kNoDeadline);
   send(connection_->get(), "", 1, MSG_NOSIGNAL);
 }
 
-Result<> Supervision::register_process() {
-  ASSIGN_OR_RETURN(connection_, connect_or_start_supervisor(options_));
->>>>>>> f59c5a9
+void Supervision::register_process(SharedDescriptor connection) {
+  connection_ = std::move(connection);
   // This fails if the supervisor has just exited, which maintain_registration notices.
   if (!send_registration(*connection_, registration_)) {
     shutdown(connection_->get(), SHUT_RDWR);

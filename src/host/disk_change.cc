@@ -1,0 +1,77 @@
+#include "host/disk_change.h"
+
+#include <set>
+
+#include "base/io/combinators.h"
+#include "base/io/race.h"
+
+namespace handoff::host {
+namespace {
+
+// Of the writeback while requests are served, and of the flush while they wait.
+constexpr Duration kWritebackTimeout = 1min;
+constexpr Duration kQuiesceTimeout = 10s;
+
+Task<Result<>> run_step(Task<Result<>> step, Duration timeout, std::string name, Future<Error> cancellation) {
+  const auto fail_on_cancellation = [&]() -> Task<Result<>> {
+    co_return Failure(co_await cancellation.wait());
+  };
+  co_return co_await race_tasks(run_with_timeout(std::move(step), timeout, name), fail_on_cancellation());
+}
+
+// A read in flight would keep the replaced ownership group alive, which would compete with its successor.
+Task<Result<>> quiesce_and_flush(attachment::Attachment& attachment) {
+  co_await attachment.get_access().quiesce_requests();
+  co_await attachment.get_access().wait_for_reads();
+  CO_RETURN_IF_ERROR(co_await attachment.get_disks().flush());
+  co_return co_await attachment.get_ownership().wait_until_serving();
+}
+
+}  // namespace
+
+bool has_same_disks(const wire::GroupLayout& left, const wire::GroupLayout& right) {
+  const auto get_key = [](const wire::DiskLayout& disk) {
+    return std::pair(disk.overlay().volume_id(), disk.overlay().size());
+  };
+  return std::ranges::equal(left.disks(), right.disks(), {}, get_key, get_key);
+}
+
+Task<Result<PreparedDisks>> prepare_disk_change(attachment::Attachment& attachment, DiskChange change) {
+  PreparedDisks prepared{
+      .disks = std::make_shared<attachment::DiskSet>(attachment.get_environment(), change.layout)};
+  CO_ASSIGN_OR_RETURN(prepared.promised_epoch, co_await prepared.disks->get_ownership().probe_promised_epoch(
+                                                   attachment.get_ownership().list_checkpoints()));
+  CO_RETURN_IF_ERROR(co_await run_step(attachment.get_disks().converge_writeback(), kWritebackTimeout,
+                                       "the writeback", change.cancellation));
+  CO_RETURN_IF_ERROR(change.check_request());
+  const auto hold_requests = [&]() -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(co_await run_step(quiesce_and_flush(attachment), kQuiesceTimeout, "the final flush",
+                                         change.cancellation));
+    CO_RETURN_IF_ERROR(change.check_request());
+    co_return attachment.check_removed_disks_are_unused(change.layout);
+  };
+  if (const Result<> held = co_await hold_requests(); !held) {
+    attachment.get_access().set_mode(attachment::AccessMode::kOwner);
+    co_return Failure(held.error());
+  }
+  co_return prepared;
+}
+
+ownership::FinalPositions list_removed_log_ends(const ownership::OwnershipGroup& ownership,
+                                                const wire::GroupLayout& layout) {
+  std::set<uint64_t> remaining_log_ids{layout.ownership_log().log_id()};
+  for (const wire::DiskLayout& disk : layout.disks()) {
+    for (const wire::LogLayout& log : disk.overlay().logs()) {
+      remaining_log_ids.insert(log.log_id());
+    }
+  }
+  ownership::FinalPositions ends;
+  for (const wire::FinalPosition& end : ownership.list_committed_positions()) {
+    if (!remaining_log_ids.contains(end.log_id())) {
+      *ends.Add() = end;
+    }
+  }
+  return ends;
+}
+
+}  // namespace handoff::host
