@@ -211,17 +211,20 @@ Task<Result<>> Attachment::create_vm(wire::VmSpec spec, Factory create) {
   }
   vm_spec_ = spec;
   get_ownership().set_pinned(!spec.qemu().domain().blockers().empty());
-  CO_ASSIGN_OR_RETURN(
-      vm_,
-      co_await create(
-          *driver->second,
-          VmConfig{std::move(spec), exports_, get_ownership().get_epoch(), [this] { interrupt_requests(); },
-                   run_lease_.get_deadline(), [this](const wire::VmSpec& changed) { vm_spec_ = changed; },
-                   std::bind_front(&nbd::Server::has_used_connection, &environment_.nbd_server),
-                   std::bind_front(&AccessControl::set_write_through, &access_),
-                   std::bind_front(&nbd::Server::close_connections, &environment_.nbd_server),
-                   std::bind_front(&nbd::Server::refuse_connections, &environment_.nbd_server),
-                   [this](bool is_pinned) { get_ownership().set_pinned(is_pinned); }}));
+  nbd::Server* const server = &environment_.nbd_server;
+  VmConfig config{.spec = std::move(spec),
+                  .disks = exports_,
+                  .epoch = get_ownership().get_epoch(),
+                  .interrupt_requests = [this] { interrupt_requests(); },
+                  .run_deadline = run_lease_.get_deadline(),
+                  .publish_spec = [this](const wire::VmSpec& changed) { vm_spec_ = changed; },
+                  .has_used_connection = std::bind_front(&nbd::Server::has_used_connection, server),
+                  .set_write_through = std::bind_front(&AccessControl::set_write_through, &access_),
+                  .close_connections = std::bind_front(&nbd::Server::close_connections, server),
+                  .refuse_connections = std::bind_front(&nbd::Server::refuse_connections, server),
+                  .set_pinned = [this](bool is_pinned) { get_ownership().set_pinned(is_pinned); },
+                  .interrupt_writes = [this] { fail_requests(RequestKind::kWrite); }};
+  CO_ASSIGN_OR_RETURN(vm_, co_await create(*driver->second, std::move(config)));
   vm_->complete_spec(*vm_spec_);
   register_hypervisor();
   co_return {};

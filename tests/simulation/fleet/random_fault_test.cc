@@ -66,13 +66,12 @@ TEST_P(EtcdRestoreFaultTest, RestoreOrLossOfEtcdEqualsAFailover) {
   EXPECT_GT(report.counts["commands.queries"], 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(QuickSet, EtcdRestoreFaultTest, testing::Range<uint64_t>(1, 17),
-                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(QuickSet, EtcdRestoreFaultTest, testing::ValuesIn(list_seeds(16)));
 
 // Returns whether one of the first seeds has a violation, and prints that.
 bool find_violation(const std::function<RunConfig(uint64_t seed)>& generate_config) {
   constexpr uint64_t kMaxSeedCount = 400;
-  for (uint64_t seed = 1; seed <= kMaxSeedCount; ++seed) {
+  for (const uint64_t seed : list_seeds(kMaxSeedCount)) {
     const Result<> verdict = run_random_faults(generate_config(seed)).verdict;
     if (!verdict && verdict.error().code == ErrorCode::kCorruption) {
       fmt::print("seed={} {}\n", seed, verdict.error().message);
@@ -111,24 +110,10 @@ class FleetMutationTest : public testing::TestWithParam<Mutation> {};
 
 TEST_P(FleetMutationTest, OracleDetectsTheRemovedGuard) {
   const ScopedGuardRemoval removal(GetParam().guard_name);
-<<<<<<< released
   EXPECT_TRUE(find_violation([](uint64_t seed) {
     RunConfig config = generate_config_with_faults(seed, GetParam().fault_names);
     // Its violations do not concern these guards.
     config.command_operator.reset();
-||||||| 3101ec1
-  for (uint64_t seed = 1; seed <= kMaxSeedCount; ++seed) {
-    RunConfig config = generate_short_config(seed);
-    config.fault_kinds = list_fault_kinds();
-    std::erase_if(config.fault_kinds,
-                  [](const FaultKind& kind) { return !GetParam().fault_names.contains(kind.name); });
-=======
-  for (const uint64_t seed : list_seeds(kMaxSeedCount)) {
-    RunConfig config = generate_short_config(seed);
-    config.fault_kinds = list_fault_kinds();
-    std::erase_if(config.fault_kinds,
-                  [](const FaultKind& kind) { return !GetParam().fault_names.contains(kind.name); });
->>>>>>> f59c5a9
     config.max_concurrent_fault_count = 3;
     return config;
   }));

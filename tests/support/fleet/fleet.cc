@@ -80,34 +80,16 @@ void Fleet::add_host(const FleetConfig& config) {
                                     survivors_[{host_index, shard_index}]);
     return hypervisors;
   };
-<<<<<<< released
-  hosts.emplace_back(simulation, config.host_shard_count,
-                     host::HostOptions{.name = fmt::format("host-{}", host_index),
-                                       .platform = config.host_platform,
-                                       .controller_addresses = controllers.get_addresses(),
-                                       .cache = config.cache,
-                                       .max_replica_wait = config.max_replica_wait,
-                                       .create_hypervisors = create_hypervisors},
-                     config.host_network_bytes_per_second);
-||||||| 3101ec1
-  hosts.emplace_back(simulation, config.host_shard_count,
-                     host::HostOptions{.name = fmt::format("host-{}", host_index),
-                                       .controller_addresses = controllers.get_addresses(),
-                                       .cache = config.cache,
-                                       .max_replica_wait = config.max_replica_wait,
-                                       .create_hypervisors = create_hypervisors},
-                     config.host_network_bytes_per_second);
-=======
   hosts.emplace_back(
       simulation, config.host_shard_count,
       host::HostOptions{.name = fmt::format("host-{}", host_index),
+                        .platform = config.host_platform,
                         .controller_addresses = controllers.get_addresses(),
                         .hook_socket_path = get_hook_socket_path(fmt::format("host-{}", host_index)),
                         .cache = config.cache,
                         .max_replica_wait = config.max_replica_wait,
                         .create_hypervisors = create_hypervisors},
       config.host_network_bytes_per_second);
->>>>>>> f59c5a9
 }
 
 Task<Result<>> Fleet::import_image() {

@@ -135,7 +135,6 @@ bool deduct_injected_corruption(Fleet& fleet, const std::string& problem) {
 Task<Result<v1::StorageVerification>> compare_all_replicas(Fleet& fleet) {
   CO_RETURN_IF_ERROR(co_await check_replica_health(fleet));
   CO_ASSIGN_OR_RETURN(auto verification, co_await fleet.call_api<v1::StorageVerification>("VerifyStorage"));
-<<<<<<< released
   if (verification.unverified_log_count() > 0 && verification.mismatched_log_count() == 0) {
     co_return make_unmet_condition("replicas cannot be compared: {}", verification.ShortDebugString());
   }
@@ -146,29 +145,6 @@ Task<Result<v1::StorageVerification>> compare_all_replicas(Fleet& fleet) {
       std::ranges::all_of(verification.problems(),
                           std::bind_front(deduct_injected_corruption, std::ref(fleet)))) {
     co_return make_unmet_condition("replicas have corrupt blocks: {}", verification.ShortDebugString());
-||||||| 3101ec1
-  if (verification.unverified_log_count() > 0 && verification.mismatched_log_count() == 0) {
-    co_return make_unmet_condition("replicas cannot be compared: {}", verification.ShortDebugString());
-  }
-  // The verification repairs the injected corruption that no read has found, so a repetition must be clean.
-  const auto is_only_corruption = [](const std::string& problem) {
-    return std::regex_match(problem, std::regex("[^;]* corrupt(;[^;]* corrupt)*"));
-  };
-  if (verification.mismatched_log_count() > 0 &&
-      std::ranges::all_of(verification.problems(), is_only_corruption)) {
-    co_return make_unmet_condition("replicas have corrupt blocks: {}", verification.ShortDebugString());
-=======
-  // The verification repairs the injected corruption that no read has found, and a replica that was not
-  // compared becomes available. In both cases a repetition must be clean.
-  const auto is_transient = [](const std::string& problem) {
-    const std::string finding = "([^;]* corrupt|[^;]* was not compared: [^;]*)";
-    return std::regex_match(problem, std::regex(finding + "(;" + finding + ")*"));
-  };
-  if (verification.mismatched_log_count() > 0 ? std::ranges::all_of(verification.problems(), is_transient)
-                                              : verification.unverified_log_count() > 0) {
-    co_return make_unmet_condition("replicas have corrupt blocks or cannot be compared: {}",
-                                   verification.ShortDebugString());
->>>>>>> f59c5a9
   }
   co_return verification;
 }

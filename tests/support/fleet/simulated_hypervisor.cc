@@ -61,16 +61,10 @@ class SimulatedVm final : public VirtualMachine {
   }
 
   Task<Result<>> precopy_memory(hypervisor::PrecopyOptions options) override {
-<<<<<<< released
-    memory_stream_ = std::move(options.memory_stream);
-    interruptions_ = options.interruptions;
-||||||| 3101ec1
-    memory_stream_ = std::move(options.memory_stream);
-=======
     memory_link_ = std::move(options.memory_link);
     external_copy_allowed_ = options.external_copy_allowed;
     converge_timeout_ = options.converge_timeout;
->>>>>>> f59c5a9
+    interruptions_ = options.interruptions;
     guest_->start_burst();
     co_await sleep_for(guest_->get_vm().options.precopy_duration);
     co_return co_await run_step("precopy_memory");
@@ -95,7 +89,6 @@ class SimulatedVm final : public VirtualMachine {
     co_return fmt::format("{} {}", saved.boot_epoch, saved.resume_count);
   }
 
-<<<<<<< released
   bool can_repeat_requests() const override { return guest_->get_vm().options.can_repeat_requests; }
   Task<hypervisor::RequestQueue> query_request_queue() override {
     hypervisor::RequestQueue queue{.can_be_saved = !guest_->get_vm().options.reports_stop_late};
@@ -104,12 +97,7 @@ class SimulatedVm final : public VirtualMachine {
     }
     co_return queue;
   }
-  bool has_final_memory() const override { return guest_->get_vm().options.has_final_memory; }
-  Task<Result<>> send_final_memory() override { return run_step("send_final_memory"); }
-||||||| 3101ec1
-  bool has_final_memory() const override { return guest_->get_vm().options.has_final_memory; }
-  Task<Result<>> send_final_memory() override { return run_step("send_final_memory"); }
-=======
+
   // Like QEMU, it resumes the guest by itself after a failure.
   Task<Result<>> send_final_memory() override {
     co_await sleep_for(guest_->get_vm().options.final_memory_duration);
@@ -121,39 +109,27 @@ class SimulatedVm final : public VirtualMachine {
     }
     co_return result;
   }
->>>>>>> f59c5a9
 
   Task<Result<>> load_state(std::string state) override {
     ExecutionId saved;
     std::istringstream(state) >> saved.boot_epoch >> saved.resume_count;
     guest_->load_state(saved);
-<<<<<<< released
     resume_duration_ = guest_->get_vm().options.incoming_resume_duration;
-    return run_step("load_state");
-||||||| 3101ec1
-    return run_step("load_state");
-=======
     co_await sleep_for(guest_->get_vm().options.final_memory_duration);
     if (is_started_by_libvirt_ && !co_await job_.finished.wait()) {
       co_return make_error(ErrorCode::kIoError, "libvirt has killed the guest's process");
     }
     co_return co_await run_step("load_state");
->>>>>>> f59c5a9
   }
 
   Task<Result<>> check_responsive() override { return run_step("check_responsive"); }
 
-<<<<<<< released
   Result<> check_network() const override {
     const auto& faults = guest_->get_vm().network_faults;
     const auto fault = faults.find(node_.get_name());
     return fault == faults.end() ? Result<>() : Failure(fault->second);
   }
 
-  std::shared_ptr<Stream> get_memory_stream() const override { return std::make_shared<DiscardingStream>(); }
-||||||| 3101ec1
-  std::shared_ptr<Stream> get_memory_stream() const override { return std::make_shared<DiscardingStream>(); }
-=======
   uint32_t get_memory_channel_count() const override {
     return guest_->get_vm().options.memory_size > 0 ? 1 : 0;
   }
@@ -166,21 +142,14 @@ class SimulatedVm final : public VirtualMachine {
     tasks_.spawn(discard_memory(*memory_listener_));
     co_return hypervisor::MemoryListener{memory_listener_->get_address(), 1};
   }
->>>>>>> f59c5a9
 
   Task<Result<>> resume() override {
-<<<<<<< released
-    memory_stream_.reset();
-    if (resume_duration_ > 0s) {
-      co_await sleep_for(std::exchange(resume_duration_, 0s));
-    }
-||||||| 3101ec1
-    memory_stream_.reset();
-=======
     if (memory_link_) {
       std::exchange(memory_link_, nullptr)->close();
     }
->>>>>>> f59c5a9
+    if (resume_duration_ > 0s) {
+      co_await sleep_for(std::exchange(resume_duration_, 0s));
+    }
     if (scheduler_.generate_bool(guest_->get_vm().options.start_failure_probability)) {
       guest_->exit();
     }
@@ -256,20 +225,14 @@ class SimulatedVm final : public VirtualMachine {
   std::string key_;
   std::unique_ptr<Guest> guest_;
   std::shared_ptr<hypervisor::RunDeadline> run_deadline_;
-<<<<<<< released
-  std::shared_ptr<Stream> memory_stream_;
-  std::shared_ptr<hypervisor::Interruptions> interruptions_;
-  Duration resume_duration_{};
-||||||| 3101ec1
-  std::shared_ptr<Stream> memory_stream_;
-=======
   std::shared_ptr<hypervisor::MemoryLink> memory_link_;
   std::unique_ptr<Listener> memory_listener_;
   std::optional<Future<bool>> external_copy_allowed_;
   Duration converge_timeout_{};
   LibvirtJob job_;
   bool is_started_by_libvirt_ = false;
->>>>>>> f59c5a9
+  std::shared_ptr<hypervisor::Interruptions> interruptions_;
+  Duration resume_duration_{};
   bool is_detached_ = false;
   TaskScope tasks_;
 };

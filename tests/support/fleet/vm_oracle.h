@@ -47,9 +47,6 @@ struct GuestOptions {
   Duration precopy_duration = 2ms;
   // Sent through the memory stream after admission and before the stop, as QEMU does.
   uint64_t memory_size = 0;
-<<<<<<< released
-  // Without it, the commit request may include the acquire request.
-  bool has_final_memory = true;
   // Like QEMU, the guest then sends at most 16 requests of a disk at once, and accepts their failure once it
   // has stopped for a handoff.
   bool can_repeat_requests = false;
@@ -61,17 +58,12 @@ struct GuestOptions {
   bool reports_stop_late = false;
   // From the call of resume until an incoming copy runs.
   Duration incoming_resume_duration{};
-||||||| 3101ec1
-  // Without it, the commit request may include the acquire request.
-  bool has_final_memory = true;
-=======
   // The source's final pass takes this long, and so does the destination's load.
   Duration final_memory_duration = 1ms;
   // Between two steps of libvirt in an external migration.
   Duration max_libvirt_delay = 2ms;
   // Of libvirt giving up after the last byte of memory.
   double libvirt_failure_probability = 0;
->>>>>>> f59c5a9
   // Of each hypervisor step whose failure must only abort the handoff.
   double step_failure_probability = 0;
   // Of a boot and of a resume, whose failure ends the guest.
@@ -84,14 +76,11 @@ struct ExecutionId {
   uint64_t resume_count = 0;
 };
 
-<<<<<<< released
 struct CommandCounts {
   uint64_t sent_count = 0;
   uint64_t answered_count = 0;
 };
 
-||||||| 3101ec1
-=======
 // The events of one external migration, which libvirt and the two hypervisors exchange.
 struct LibvirtJob {
   Future<bool> copy_started;
@@ -100,7 +89,6 @@ struct LibvirtJob {
   Future<bool> finished;
 };
 
->>>>>>> f59c5a9
 // Everything that is known about one VM. It is outside the nodes, so it survives their faults.
 // It checks P4: a saved state is resumed at most once, only the newest execution is served, and no two boots
 // execute at once.
@@ -150,7 +138,6 @@ class VmOracle {
   // Notified when a hypervisor starts a step of a handoff, on last_step_node.
   Condition step_started;
   Node* last_step_node = nullptr;
-<<<<<<< released
   // Called when a copy has been added to `guests`, and for each boot.
   std::function<void()> on_guest_created = [] {};
   std::function<void(uint64_t epoch, const std::string& host_name)> on_boot = [](auto&&...) {};
@@ -159,11 +146,8 @@ class VmOracle {
   std::function<void()> on_migrated = [] {};
   // Whether a request that took `latency` may fail with kNoSpace.
   std::function<bool(Duration latency)> accepts_no_space = [](Duration) { return true; };
-||||||| 3101ec1
-=======
   // The latest one.
   LibvirtJob libvirt_job;
->>>>>>> f59c5a9
 
  private:
   // The key is the epoch of a boot.
