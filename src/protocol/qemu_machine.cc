@@ -79,19 +79,11 @@ Result<> check_machine_support(const QemuSupport& support, const QemuMachine& ma
                       "such guests; stop and start the VM");
   }
   if (required.has_boot() && !required.boot().has_memory_padding() && required.accelerator() == "tcg" &&
-      support.needs_memory_padding()) {
-    if (!required.boot().allows_older_qemu()) {
-      return make_error(
-          ErrorCode::kFailedPrecondition,
-          "the VM was booted by a newer QEMU, and QEMU {} cannot copy its memory in several passes",
-          support.version());
-    }
-    if (!support.can_copy_in_single_pass()) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "its handoff-host is too old, and QEMU {} would corrupt the VM's memory in the next "
-                        "migration",
-                        support.version());
-    }
+      support.needs_memory_padding() && !required.boot().allows_older_qemu()) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "the VM was booted by a newer QEMU, and QEMU {} cannot copy its memory in several passes",
+        support.version());
   }
   return check_cpu_support(*accelerator, required);
 }

@@ -1,19 +1,44 @@
-"""The upgrade of the deployment guide under load. HANDOFF_RELEASE_BUILD_DIR is a build of release 0.1.0."""
+"""A running cluster of the previous release upgrades under verified load.
 
+HANDOFF_RELEASE_BUILD_DIR names the build directory of that release. docs/guides/deployment.md has the steps.
+"""
+
+import concurrent.futures
 import os
+import random
 import signal
+import threading
 from pathlib import Path
 
 import pytest
 
 from harness.cluster import LONG_HANDOFF_LIMITS
+from harness.command_history import CommandHistory
+from harness.nbd_client import connect_to_export
 from harness.polling import wait_until
 from harness.programs import get_program_path
 from harness.qemu import QemuGuest, start_qemu_cluster, write_qemu_program
 from harness.verified_load import run_verified_load
 
-RELEASE_BUILD_DIRECTORY = os.environ.get("HANDOFF_RELEASE_BUILD_DIR")
-pytestmark = pytest.mark.skipif(not RELEASE_BUILD_DIRECTORY, reason="HANDOFF_RELEASE_BUILD_DIR is not set")
+pytestmark = pytest.mark.skipif("HANDOFF_RELEASE_BUILD_DIR" not in os.environ,
+                                reason="needs the previous release")
+
+BLOCK_SIZE = 4096
+BLOCK_COUNT = 256
+
+
+def write_and_verify(export, should_stop):
+    """Returns the expected contents and the number of writes."""
+    contents = bytearray(BLOCK_COUNT * BLOCK_SIZE)
+    write_count = 0
+    while not should_stop.wait(0.005):
+        offset = random.randrange(BLOCK_COUNT) * BLOCK_SIZE
+        assert export.pread(BLOCK_SIZE, offset) == contents[offset:offset + BLOCK_SIZE]
+        contents[offset:offset + BLOCK_SIZE] = block = random.randbytes(BLOCK_SIZE)
+        export.pwrite(block, offset)
+        export.flush()
+        write_count += 1
+    return contents, write_count
 
 
 def upgrade_node(cluster, name):
@@ -40,12 +65,95 @@ def wait_for_healthy_replicas(cluster, *keys):
     wait_until(is_healthy, "every replica is healthy")
 
 
+def select_previous_release(cluster):
+    cluster.command[0] = Path(os.environ["HANDOFF_RELEASE_BUILD_DIR"]) / "bin/handoff"
+    return cluster
+
+
+def start_previous_release(cluster):
+    select_previous_release(cluster)
+    cluster.run_json("cluster", "up", "--dir", cluster.directory, "--hosts", 3, "--storage", 4,
+                     "--controllers", 2, "--host-option", f"history-dir={cluster.history_directory}")
+    return cluster
+
+
+def test_a_tls_cluster_of_the_previous_release_upgrades_under_load(make_cluster):
+    cluster = start_previous_release(make_cluster())
+    assert (cluster.directory / "tls").is_dir()
+    vm_names = ["web", "mail"]
+    for name in vm_names:
+        cluster.create_workload_vm(name)
+    export = connect_to_export(cluster.attach_new_disk("data", "host-1", BLOCK_COUNT * BLOCK_SIZE))
+    cluster.run_json("host", "cordon", "host-2")
+
+    should_stop = threading.Event()
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        writer = executor.submit(write_and_verify, export, should_stop)
+        try:
+            first_name = cluster.find_leader("controller")
+            upgrade_node(cluster, first_name)
+            second_name = cluster.find_leader("controller")
+            assert second_name != first_name
+            cluster.run_json("disk", "create", "under-old-leader", "--size", "1M")
+            upgrade_node(cluster, second_name)
+            cluster.wait_for_success("disk", "create", "on-old-servers", "--size", "1M")
+            assert len(cluster.run_json("catalog", "show")["status"]["members"]) == 3
+
+            for index in range(4):
+                cluster.wait_for_success("storage", "check-reboot", f"storage-{index}")
+                upgrade_node(cluster, f"storage-{index}")
+        finally:
+            should_stop.set()
+        contents, write_count = writer.result()
+    assert write_count > 0
+
+    # A restart of its host ends a stand-in guest, so these move from an old host to a new one.
+    upgrade_node(cluster, "host-1")
+    for name in vm_names:
+        assert cluster.run_json("vm", "migrate", name, "--to", "host-1",
+                                *LONG_HANDOFF_LIMITS)["outcome"] == "completed"
+    for name in ("host-0", "host-2"):
+        upgrade_node(cluster, name)
+
+    # The catalog has everything: an empty etcd loses nothing.
+    cluster.kill_nodes("controller-0", "controller-1")
+    cluster.wipe_node("etcd-0")
+    wait_until(lambda: not cluster.run_json("catalog", "show")["status"]["is_read_only"],
+               "the catalog is open")
+    assert cluster.list_cordoned_hosts() == ["host-2"]
+    assert {"under-old-leader", "on-old-servers"} < {
+        disk["name"] for disk in cluster.run_json("disk", "list")["disks"]}
+    for name in vm_names:
+        cluster.wait_for_requests(name)
+        assert cluster.run_json("vm", "stop", name)["restart_count"] == 0
+    cluster.check_history()
+    cluster.run_json("disk", "detach", "data")
+    cluster.wait_until_replicas_match()
+    cluster.run_json("disk", "export", "data", cluster.directory / "data.raw")
+    assert (cluster.directory / "data.raw").read_bytes() == contents
+
+
+@pytest.mark.parametrize("upgraded_server_count", [0, 2, 4])
+def test_a_backup_of_the_previous_release_undoes_no_command(make_cluster, scratch_directory,
+                                                            upgraded_server_count):
+    cluster = start_previous_release(make_cluster())
+    history = CommandHistory(cluster, scratch_directory)
+    for name in ("controller-0", "controller-1"):
+        upgrade_node(cluster, name)
+    cluster.wait_for_success("host", "cordon", "host-2")
+    for index in range(upgraded_server_count):
+        cluster.wait_for_success("storage", "check-reboot", f"storage-{index}")
+        upgrade_node(cluster, f"storage-{index}")
+
+    history.backup.restore_snapshot()
+    history.assert_nothing_is_undone()
+
+
 @pytest.mark.default_thresholds
 @pytest.mark.parametrize("is_adopted", [False, True])
 @pytest.mark.parametrize("qemu_version", [7, 10])
 def test_guests_run_and_migrate_throughout_an_upgrade(make_cluster, tmp_path, qemu_version, is_adopted):
-    cluster = make_cluster()
-    cluster.command[0] = Path(RELEASE_BUILD_DIRECTORY) / "bin/handoff"
+    cluster = select_previous_release(make_cluster())
     program = write_qemu_program(tmp_path / "qemu", qemu_version)
     start_qemu_cluster(cluster, "--controllers", 2, program=program)
     guest = QemuGuest(cluster, options=("--memory", "512M"), rewrite_memory_mib=4)

@@ -199,10 +199,8 @@ def test_a_busy_guest_resumes_without_an_error_if_storage_stalls_at_its_stop(mak
 def test_a_migration_that_an_interrupted_flush_ends_names_the_pause_deadline(make_cluster):
     """The hold postpones the handoff's own deadline, so the interruption comes first."""
     guest = QemuGuest(start_cluster_that_stops_guests_in_an_outage(make_cluster))
-    source = guest.find_process("host-0").connect_monitor()
-    migration_id = guest.start_migration("host-1", "--bandwidth", "2M", "--hold-phase", "commit",
-                                         "--hold-duration", SHORT_HOLD, pause_deadline="3s")
-    source.wait_for_event("MIGRATION", "active")
+    migration_id, source = guest.start_limited_migration(
+        "host-0", "host-1", "--hold-phase", "commit", "--hold-duration", SHORT_HOLD, pause_deadline="3s")
     with freeze_storage_quorum(guest.cluster):
         source.execute_command("migrate-set-parameters", {"max-bandwidth": 1 << 40})
         source.wait_for_event("RESUME")

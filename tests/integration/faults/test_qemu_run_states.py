@@ -132,7 +132,8 @@ def test_a_guest_that_qemu_stops_during_the_memory_copy_is_not_committed(make_cl
     wait_for_output(cluster, "vm")
     monitor = list_qemu_processes(cluster)[0].connect_monitor()
     monitor.execute_command("set-action", {"panic": "pause"})
-    migration_id = start_migration(cluster, "host-1", "--bandwidth", "64K")
+    monitor.execute_command("migrate-set-parameters", {"max-bandwidth": 64 << 10})
+    migration_id = start_migration(cluster, "host-1")
     monitor.wait_for_event("MIGRATION", "active")
     monitor.execute_command("human-monitor-command", {"command-line": "o /b 0x505 1"})
     monitor.execute_command("migrate-set-parameters", {"max-bandwidth": 1 << 40})
@@ -165,7 +166,8 @@ def test_a_migration_wakes_a_suspended_guest(make_cluster, tmp_path, outcome):
 
 def test_a_guest_that_suspends_itself_during_the_memory_copy_stays_on_the_source(make_cluster, tmp_path):
     cluster, monitor = start_guest_on_qemu_10(make_cluster, tmp_path)
-    migration_id = start_migration(cluster, "host-0", "--bandwidth", "16K")
+    monitor.execute_command("migrate-set-parameters", {"max-bandwidth": 16 << 10})
+    migration_id = start_migration(cluster, "host-0")
     monitor.wait_for_event("MIGRATION", "active")
     suspend_guest(monitor)
     monitor.execute_command("migrate-set-parameters", {"max-bandwidth": 1 << 40})

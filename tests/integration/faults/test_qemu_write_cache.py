@@ -44,20 +44,8 @@ def test_synced_writes_survive_migrations_and_a_host_crash(make_cluster, tmp_pat
 def test_the_mode_at_the_stop_is_the_one_that_migrates(make_cluster):
     guest = QemuGuest(start_qemu_cluster(make_cluster()))
     for source_host, host, is_enabled in [("host-0", "host-1", False), ("host-1", "host-0", True)]:
-<<<<<<< released
-        source = guest.find_process(source_host).connect_monitor()
-        migration_id = guest.start_migration(host, "--bandwidth", "2M")
-        source.wait_for_event("MIGRATION", "active")
-        set_write_cache(source, 0, is_enabled)
-||||||| 3101ec1
-        source = guest.find_process(source_host).connect_monitor()
-        migration_id = guest.start_migration(host, "--bandwidth", "2M")
-        source.wait_for_event("MIGRATION", "active")
-        set_first_write_cache(source, is_enabled)
-=======
         migration_id, source = guest.start_limited_migration(source_host, host)
-        set_first_write_cache(source, is_enabled)
->>>>>>> f59c5a9
+        set_write_cache(source, 0, is_enabled)
         source.execute_command("migrate-set-parameters", {"max-bandwidth": 1 << 40})
         guest.wait_for_outcome(migration_id, "completed")
         guest.assert_runs_only_on(host)

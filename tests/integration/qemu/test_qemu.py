@@ -2,15 +2,10 @@
 
 import os
 import re
-<<<<<<< released
 import select
-import signal
-||||||| 3101ec1
-=======
 import signal
 import time
 from datetime import datetime, timedelta
->>>>>>> f59c5a9
 
 import pytest
 
@@ -177,18 +172,9 @@ def test_a_destination_without_enough_memory_is_refused(make_cluster):
     assert len(list_qemu_processes(cluster)) == 2
 
 
-<<<<<<< released
-def test_memory_that_does_not_converge_is_refused_or_throttled(make_cluster, tmp_path):
-    program = write_qemu_program(tmp_path / "qemu", 10)
-    guest = QemuGuest(start_qemu_cluster(make_cluster(), program=program), rewrite_memory_mib=16)
-||||||| 3101ec1
-def test_memory_that_does_not_converge_is_refused_or_throttled(make_cluster):
-    guest = QemuGuest(start_qemu_cluster(make_cluster()), rewrite_memory_mib=16)
-=======
 def test_memory_that_does_not_converge_is_refused_or_throttled(make_cluster, tmp_path):
     cluster = start_qemu_cluster(make_cluster(), program=write_qemu_program(tmp_path / "qemu", 10))
     guest = QemuGuest(cluster, rewrite_memory_mib=16)
->>>>>>> f59c5a9
     source = guest.find_process("host-0").connect_monitor()
 
     # On a slow machine, disk admission can reach the same timeout before or during the memory copy. The

@@ -13,7 +13,6 @@ from harness.qemu import QemuGuest, start_qemu_cluster, write_qemu_program
 from harness.qemu_upgrade import restart_with_padded_guest, write_padding_qemu_program
 
 
-<<<<<<< released
 def get_memory_size(guest, host):
     monitor = guest.find_process(host).connect_monitor()
     return monitor.execute_command("query-memory-size-summary")["base-memory"]
@@ -21,39 +20,22 @@ def get_memory_size(guest, host):
 
 @pytest.mark.parametrize("version", [7, 10])
 def test_a_guest_that_rewrites_its_memory_migrates_intact(make_cluster, tmp_path, version):
-||||||| 3101ec1
-def get_memory_size(guest, host):
-    monitor = guest.find_process(host).connect_monitor()
-    return monitor.execute_command("query-memory-size-summary")["base-memory"]
-
-
-@pytest.mark.parametrize("version, padding_size", [(7, 8192), (10, 0)])
-def test_a_guest_that_rewrites_its_memory_migrates_intact(make_cluster, tmp_path, version, padding_size):
-=======
-@pytest.mark.parametrize("version", [7, 10])
-def test_a_guest_that_rewrites_its_memory_migrates_intact(make_cluster, tmp_path, version):
->>>>>>> f59c5a9
     cluster = start_qemu_cluster(make_cluster(), program=write_qemu_program(tmp_path / "qemu", version))
     guest = QemuGuest(cluster, rewrite_memory_mib=4)
-<<<<<<< released
     assert get_memory_size(guest, "host-0") == 160 << 20
-||||||| 3101ec1
-    assert get_memory_size(guest, "host-0") == (160 << 20) + padding_size
-=======
-    monitor = guest.find_process("host-0").connect_monitor()
-    assert monitor.execute_command("query-memory-size-summary")["base-memory"] == 160 << 20
->>>>>>> f59c5a9
     for host in ["host-1", "host-0"] * 2:
         guest.migrate_to(host)
     guest.assert_file_system_is_clean()
 
 
-<<<<<<< released
 def test_qemu_7_synchronizes_its_dirty_bitmap_only_at_the_start_and_after_the_stop(make_cluster):
     guest = QemuGuest(start_qemu_cluster(make_cluster()), rewrite_memory_mib=16)
     source = guest.find_process("host-0").connect_monitor()
-    guest.hold_migration("host-1", "commit", "5m")
+    migration_id = guest.start_migration("host-1", "--hold-phase", "commit", "--hold-duration", "3s")
+    source.wait_for_event("MIGRATION", "completed")
     assert source.execute_command("query-migrate")["ram"]["dirty-sync-count"] == 2
+    guest.wait_for_outcome(migration_id, "completed")
+    guest.assert_runs_only_on("host-1")
 
 
 def test_a_padded_guest_migrates_intact_in_a_single_pass_of_qemu_10(make_cluster, tmp_path):
@@ -73,10 +55,8 @@ def test_a_padded_guest_migrates_intact_in_a_single_pass_of_qemu_10(make_cluster
 
 def test_an_abort_in_the_final_pass_of_qemu_7_keeps_the_memory_intact(make_cluster):
     guest = QemuGuest(start_qemu_cluster(make_cluster()), rewrite_memory_mib=16)
-    source = guest.find_process("host-0").connect_monitor()
-    migration_id = guest.start_migration("host-1", "--bandwidth", "2M", "--hold-phase", "release",
-                                         "--hold-duration", "3s", pause_deadline="3s")
-    source.wait_for_event("MIGRATION", "active")
+    migration_id, source = guest.start_limited_migration(
+        "host-0", "host-1", "--hold-phase", "release", "--hold-duration", "3s", pause_deadline="3s")
     destination_pid = guest.find_process("host-1").pid
     source.execute_command("migrate-set-parameters", {"max-bandwidth": 1 << 40})
     source.wait_for_event("STOP")
@@ -84,31 +64,6 @@ def test_an_abort_in_the_final_pass_of_qemu_7_keeps_the_memory_intact(make_clust
     guest.wait_for_outcome(migration_id, "aborted")
     guest.assert_runs_only_on("host-0")
     guest.migrate_to("host-1")
-
-
-def test_a_second_pass_of_qemu_7_aborts_the_migration(make_cluster):
-    guest = QemuGuest(start_qemu_cluster(make_cluster()), rewrite_memory_mib=4)
-    source = guest.find_process("host-0").connect_monitor()
-    migration_id = guest.start_migration("host-1", "--bandwidth", "2M")
-    source.wait_for_event("MIGRATION", "active")
-    source.execute_command("migrate-set-parameters", {"downtime-limit": 1000, "max-bandwidth": 64 << 20})
-    migration = guest.wait_for_outcome(migration_id, "aborted")
-    assert "did not stop the guest after one pass" in migration["reason"]
-    guest.assert_runs_only_on("host-0")
-
-
-def test_a_guest_moves_to_a_newer_qemu_and_cannot_return_after_a_boot_there(make_cluster, tmp_path):
-||||||| 3101ec1
-def test_a_guest_moves_to_a_newer_qemu_and_loses_its_padding_at_the_next_boot(make_cluster, tmp_path):
-=======
-def test_qemu_7_synchronizes_its_dirty_bitmap_only_at_the_start_and_after_the_stop(make_cluster):
-    guest = QemuGuest(start_qemu_cluster(make_cluster()), rewrite_memory_mib=16)
-    source = guest.find_process("host-0").connect_monitor()
-    migration_id = guest.start_migration("host-1", "--hold-phase", "commit", "--hold-duration", "3s")
-    source.wait_for_event("MIGRATION", "completed")
-    assert source.execute_command("query-migrate")["ram"]["dirty-sync-count"] == 2
-    guest.wait_for_outcome(migration_id, "completed")
-    guest.assert_runs_only_on("host-1")
 
 
 def test_a_second_pass_of_qemu_7_aborts_the_migration(make_cluster):
@@ -151,26 +106,21 @@ def test_pages_that_the_guest_has_freed_are_not_copied(make_cluster, tmp_path):
     assert 0 < migration["memory"]["sent_bytes"] < 384 << 20
 
 
-def test_a_guest_moves_between_qemu_versions(make_cluster, tmp_path):
->>>>>>> f59c5a9
+def test_a_guest_moves_to_a_newer_qemu_and_cannot_return_after_a_boot_there(make_cluster, tmp_path):
     program = write_qemu_program(tmp_path / "qemu", 10)
     cluster = start_qemu_cluster(make_cluster(), "--node-option", f"host-1:qemu-program={program}")
     guest = QemuGuest(cluster, rewrite_memory_mib=4)
-<<<<<<< released
-    guest.migrate_to("host-1")
-    assert get_memory_size(guest, "host-1") == 160 << 20
-||||||| 3101ec1
-    guest.migrate_to("host-1")
-    assert get_memory_size(guest, "host-1") == (160 << 20) + 8192
-=======
-    for host in ["host-1", "host-0"]:
+    for host in ["host-1", "host-0", "host-1"]:
         guest.migrate_to(host)
->>>>>>> f59c5a9
+    assert get_memory_size(guest, "host-1") == 160 << 20
 
     cluster.run_json("vm", "stop", "linux")
     cluster.run_json("vm", "start", "linux", "--host", "host-1")
     guest.wait_for_boot()
-    guest.migrate_to("host-0")
+    assert get_memory_size(guest, "host-1") == 160 << 20
+    refusal = cluster.run_text("vm", "migrate", "linux", "--to", "host-0", exit_code=1)
+    assert "booted by a newer QEMU" in refusal.stdout + refusal.stderr
+    guest.assert_runs_only_on("host-1")
 
 
 def test_the_pause_includes_a_freeze_before_the_stop(make_cluster):

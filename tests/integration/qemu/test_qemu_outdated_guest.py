@@ -9,7 +9,7 @@ from harness.qemu import (TICKING_BOOT_SECTOR, boot_sector, list_qemu_processes,
 from harness.qemu_upgrade import edit_clean_stop_record
 
 
-@pytest.mark.parametrize("pattern", [rb"device_set_version: 2", rb" boot \{[^}]*\}"])
+@pytest.mark.parametrize("pattern", [rb"device_set_version: 3", rb" boot \{[^}]*\}"])
 def test_a_host_refuses_to_start_and_leaves_the_guest_to_the_previous_release(make_cluster, pattern):
     cluster = make_cluster().start("--hosts", 1)
     boot_sector(cluster, TICKING_BOOT_SECTOR)

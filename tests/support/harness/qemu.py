@@ -170,14 +170,14 @@ class QemuGuest:
         return self.cluster.run_json("vm", "migrate", "linux", "--to", host, "--no-wait",
                                      "--pause-deadline", pause_deadline, *arguments)["id"]
 
-    def start_limited_migration(self, source_host, host, **options):
+    def start_limited_migration(self, source_host, host, *arguments, **options):
         """Returns the migration ID and the source's monitor once QEMU is sending memory.
 
         QEMU sends 2 MiB/s until the caller raises its parameter max-bandwidth.
         """
         source = self.find_process(source_host).connect_monitor()
         source.execute_command("migrate-set-parameters", {"max-bandwidth": 2 << 20})
-        migration_id = self.start_migration(host, **options)
+        migration_id = self.start_migration(host, *arguments, **options)
         source.wait_for_event("MIGRATION", "active")
         return migration_id, source
 

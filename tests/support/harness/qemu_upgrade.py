@@ -11,11 +11,15 @@ SOURCE_DIRECTORY = Path(__file__).parents[3] / "src"
 
 
 def write_padding_qemu_program(directory, version):
-    """Returns a value for qemu-program that gives a guest with 160 MiB the padding of 8 KiB, and no empty
-    CPU socket."""
+    """Returns a value for qemu-program that gives a guest with 160 MiB the padding of 8 KiB, and neither
+    an empty CPU socket nor a balloon."""
     program = directory / "qemu-with-padding"
     program.write_text(f"""#!/bin/bash
-set -- "${{@/#1,maxcpus=2,sockets=2/1}}"
+arguments=()
+for argument; do
+  if [[ $argument == virtio-balloon-pci,* ]]; then unset 'arguments[-1]'; else arguments+=("$argument"); fi
+done
+set -- "${{arguments[@]/#1,maxcpus=2,sockets=2/1}}"
 exec {write_qemu_program(directory / "qemu", version)} "${{@/#163840K/163848K}}"
 """)
     program.chmod(0o755)
@@ -23,7 +27,8 @@ exec {write_qemu_program(directory / "qemu", version)} "${{@/#163840K/163848K}}"
 
 
 def convert_message(action, message, contents):
-    command = ["protoc", f"-I{SOURCE_DIRECTORY}", f"--{action}=handoff.{message}", "host/clean_stop.proto"]
+    command = ["protoc", f"-I{SOURCE_DIRECTORY}", f"--{action}=handoff.{message}",
+               "host/directory/clean_stop.proto"]
     return subprocess.run(command, input=contents, capture_output=True, check=True).stdout
 
 
@@ -38,8 +43,8 @@ def edit_clean_stop_record(cluster, host, *replacements):
 
 
 def restart_with_padded_guest(cluster, host):
-    """Restarts `host` gracefully from the record of a guest with padding and without an empty CPU socket."""
+    """Restarts `host` gracefully from the record of a guest with padding and device set 1."""
     cluster.kill_nodes(host, signal_number=signal.SIGTERM)
     edit_clean_stop_record(cluster, host,
-                           (rb"device_set_version: 2", b"device_set_version: 1 has_memory_padding: true"))
+                           (rb"device_set_version: 3", b"device_set_version: 1 has_memory_padding: true"))
     cluster.start()

@@ -6,6 +6,7 @@
 #include "tests/support/simulator/assertions.h"
 #include "tests/support/simulator/simulation.h"
 #include "tests/support/simulator/test_data.h"
+#include "tests/unit/qemu/fake_link.h"
 
 namespace handoff::qemu {
 namespace {
@@ -165,8 +166,13 @@ class AbortTest : public testing::Test {
       scope.spawn(qemu_.serve_commands());
       auto process = std::make_unique<Process>(InstanceDirectory{"/nonexistent"});
       CO_RETURN_IF_ERROR(process->detach());
-      QemuVm vm(runtime.get_network(),
-                {.disks = {{}}, .interrupt_requests = [this] { qemu_.interrupt_requests(); }},
+      wire::VmSpec spec;
+      spec.set_memory_bytes(256 * kMiB);
+      QemuVm vm(runtime,
+                {.spec = spec,
+                 .disks = {{}},
+                 .interrupt_requests = [this] { qemu_.interrupt_requests(); },
+                 .set_write_through = [](bool /*is_enabled*/) {}},
                 std::move(process), std::move(streams_.client));
       if (is_adopted_) {
         qemu_.is_running = true;
@@ -175,7 +181,8 @@ class AbortTest : public testing::Test {
         CO_RETURN_IF_ERROR(co_await vm.initialize_new());
       }
       co_await sleep_for(100ms);
-      CO_RETURN_IF_ERROR(co_await vm.precopy_memory({.pause_deadline = 250ms}));
+      CO_RETURN_IF_ERROR(co_await vm.precopy_memory(
+          {.memory_link = std::make_shared<hypervisor::FakeLink>(), .pause_deadline = 250ms}));
       co_await run_migration(vm);
       const TimePoint start_time = get_time();
       CO_RETURN_IF_ERROR(co_await vm.resume());

@@ -60,18 +60,24 @@ TEST(QemuCommandLineTest, TheMachineOfTheVmOverridesTheDefaultsOfTheHost) {
 }
 
 TEST(QemuCommandLineTest, AGuestOfAnOlderBootKeepsItsMemorySizeAndDevices) {
-  const auto config = make_config("qemu { machine { boot { has_memory_padding: true } } }");
+  const auto config =
+      make_config("qemu { machine { boot { device_set_version: 1 has_memory_padding: true } } }");
   ASSERT_OK_AND_ASSIGN(const auto arguments, make_command_line({}, config, {"/a"}, true));
   EXPECT_EQ(find_option(arguments, "-m"), "262152K");
-  EXPECT_EQ(find_option(arguments, "-device"), "");
+  EXPECT_EQ(find_option(arguments, "-device"), "pvpanic");
+  EXPECT_EQ(std::ranges::count(arguments, "-device"), 1);
 }
 
-<<<<<<< released
-TEST(QemuCommandLineTest, OnlyDeviceSet2HasAnEmptyCpuSocket) {
-  for (const auto& [version, expected_option, expected_element] :
-       {std::tuple{1, "1", R"(<vcpu current="1">1</vcpu>)"},
-        {2, "1,maxcpus=2,sockets=2", R"(<vcpu current="1">2</vcpu>)"}}) {
+TEST(QemuCommandLineTest, DeviceSet2AndLaterEmulatedUniprocessorsHaveAnEmptyCpuSocket) {
+  for (const auto& [version, accelerator, vcpu_count, expected_option, expected_element] :
+       {std::tuple{1, "tcg", 1, "1", R"(<vcpu current="1">1</vcpu>)"},
+        {2, "tcg", 1, "1,maxcpus=2,sockets=2", R"(<vcpu current="1">2</vcpu>)"},
+        {3, "tcg", 1, "1,maxcpus=2,sockets=2", R"(<vcpu current="1">2</vcpu>)"},
+        {3, "tcg", 2, "2", R"(<vcpu current="2">2</vcpu>)"},
+        {3, "kvm", 1, "1", R"(<vcpu current="1">1</vcpu>)"}}) {
     auto config = make_config("");
+    config.spec.set_vcpu_count(vcpu_count);
+    config.spec.mutable_qemu()->mutable_machine()->set_accelerator(accelerator);
     config.spec.mutable_qemu()->mutable_machine()->mutable_boot()->set_device_set_version(version);
     ASSERT_OK_AND_ASSIGN(const auto arguments, make_command_line({}, config, {"/a"}, true));
     EXPECT_EQ(find_option(arguments, "-smp"), expected_option);
@@ -80,12 +86,21 @@ TEST(QemuCommandLineTest, OnlyDeviceSet2HasAnEmptyCpuSocket) {
   }
 }
 
-||||||| 3101ec1
-=======
+TEST(QemuCommandLineTest, OnlyDeviceSet3HasABalloon) {
+  auto config = make_config("");
+  for (const uint32_t version : {1, 2, 3}) {
+    config.spec.mutable_qemu()->mutable_machine()->mutable_boot()->set_device_set_version(version);
+    ASSERT_OK_AND_ASSIGN(const auto arguments, make_command_line({}, config, {"/a"}, true));
+    EXPECT_EQ(std::ranges::count_if(
+                  arguments, [](const std::string& text) { return text.starts_with("virtio-balloon"); }),
+              version == 3 ? 1 : 0);
+  }
+}
+
 TEST(QemuCommandLineTest, OnlyAGuestThatBootedWithIdentifiersHasThem) {
   auto config = make_config("qemu { uuid: '01234567-89ab-cdef-0123-456789abcdef' }");
   config.disks.push_back({.disk_name = "root"});
-  for (const uint32_t version : {0, 2, 3}) {
+  for (const uint32_t version : {1, 2, 3}) {
     config.spec.mutable_qemu()->mutable_machine()->mutable_boot()->set_device_set_version(version);
     ASSERT_OK_AND_ASSIGN(const auto arguments, make_command_line({}, config, {"/a"}, true));
     EXPECT_THAT(find_option(arguments, "-uuid"), testing::StartsWith(version == 3 ? "01234567" : "00000000"));
@@ -101,7 +116,6 @@ TEST(QemuCommandLineTest, DerivedIdentifiersNeverChange) {
   EXPECT_EQ(wire::make_vm_uuid(1, "web"), "8618845f-c641-5526-b7f9-ea7a1cb74516");
 }
 
->>>>>>> f59c5a9
 TEST(QemuCommandLineTest, EachNetworkDeviceHasItsOwnAddress) {
   wire::VmSpec spec = make_config(R"(qemu { network_devices: [{bridge: "a"}, {bridge: "a"},
       {bridge: "a" mac_address: "52:54:00:12:34:56"}] })")
@@ -119,16 +133,8 @@ TEST(QemuCommandLineTest, RefusesBadSpecs) {
   for (const char* text :
        {"name: 'a,process=b'", "vcpu_count: 0", "vcpu_count: 256", "memory_bytes: 100000001",
         "qemu { machine { cpu_model: 'qemu64,+avx' } }", "qemu { machine { type: 'q35,firmware=/a' } }",
-<<<<<<< released
-        "qemu { machine { boot { device_set_version: 3 } } }", "qemu { kernel_path: 'relative' }",
-        "qemu { kernel_path: '/' }", "qemu { initrd_path: '/a' }",
-||||||| 3101ec1
-        "qemu { machine { boot { device_set_version: 2 } } }", "qemu { kernel_path: 'relative' }",
-        "qemu { kernel_path: '/' }", "qemu { initrd_path: '/a' }",
-=======
-        "qemu { machine { boot { device_set_version: 1000 } } }", "qemu { kernel_path: 'relative' }",
+        "qemu { machine { boot { device_set_version: 4 } } }", "qemu { kernel_path: 'relative' }",
         "qemu { kernel_path: '/' }", "qemu { uuid: '1,2' }", "qemu { initrd_path: '/a' }",
->>>>>>> f59c5a9
         R"(qemu { kernel_path: '/proc/self/exe' kernel_arguments: 'a\0b' })",
         "qemu { network_devices { bridge: 'a b' } }",
         "qemu { network_devices { bridge: 'abcdefghijklmnop' } }",

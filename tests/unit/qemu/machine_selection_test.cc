@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
 
+#include "host/hypervisor/qemu/vm_spec.h"
 #include "protocol/qemu_machine.h"
 #include "tests/support/simulator/assertions.h"
 
@@ -18,27 +19,20 @@ Message parse_message(const std::string& text) {
   return message;
 }
 
-wire::QemuSupport make_support(uint64_t host_cpu_digest = 7) {
+wire::QemuSupport make_support(bool needs_memory_padding = false, uint64_t host_cpu_digest = 7) {
   auto support = parse_message<wire::QemuSupport>(R"(
       default_machine { type: "pc-q35-7.2" cpu_model: "qemu64" accelerator: "tcg" }
       machine_types: ["pc-q35-7.1", "pc-q35-7.2"]
       accelerators { name: "tcg" cpu_models: ["qemu64", "Nehalem", "max"] }
       accelerators { name: "kvm" error: "no /dev/kvm" })");
-<<<<<<< released
   support.set_needs_memory_padding(needs_memory_padding);
-  support.set_can_copy_in_single_pass(true);
-||||||| 3101ec1
-  support.set_needs_memory_padding(needs_memory_padding);
-=======
->>>>>>> f59c5a9
+  support.set_max_device_set_version(kDeviceSetVersion);
   support.mutable_accelerators(0)->set_host_cpu_digest(host_cpu_digest);
   return support;
 }
 
-Result<wire::QemuMachine> boot_machine(const wire::QemuSupport& support, const std::string& machine_text,
-                                       uint32_t vcpu_count = 2) {
-  return select_boot_machine(support, parse_message<wire::QemuSpec>("machine {" + machine_text + "}"),
-                             vcpu_count);
+Result<wire::QemuMachine> boot_machine(const wire::QemuSupport& support, const std::string& machine_text) {
+  return select_boot_machine(support, parse_message<wire::QemuSpec>("machine {" + machine_text + "}"));
 }
 
 wire::QemuMachine make_padded_machine() {
@@ -66,7 +60,6 @@ TEST(MachineSelectionTest, ARefusalNamesWhatTheHostLacks) {
   }
 }
 
-<<<<<<< released
 TEST(MachineSelectionTest, AHostThatReportsNoHardwareGetsNoVmWithRecordedHardware) {
   ASSERT_OK_AND_ASSIGN(auto machine, boot_machine(make_support(), ""));
   machine.clear_boot();
@@ -80,22 +73,7 @@ TEST(MachineSelectionTest, AGuestOfANewerQemuReachesAnOlderQemuOnlyByABoot) {
   const wire::QemuMachine padded = make_padded_machine();
   ASSERT_OK_AND_ASSIGN(const auto unpadded, boot_machine(new_host, padded.ShortDebugString()));
   EXPECT_FALSE(unpadded.boot().has_memory_padding());
-||||||| 3101ec1
-TEST(MachineSelectionTest, AGuestWithoutPaddingReachesAnOlderQemuOnlyByABoot) {
-  const auto old_host = make_support(/*needs_memory_padding=*/true);
-  const auto new_host = make_support();
-  ASSERT_OK_AND_ASSIGN(const auto padded, boot_machine(old_host, ""));
-  ASSERT_OK_AND_ASSIGN(const auto unpadded, boot_machine(new_host, padded.ShortDebugString()));
-  EXPECT_TRUE(padded.boot().has_memory_padding());
-  EXPECT_FALSE(unpadded.boot().has_memory_padding());
-=======
-TEST(MachineSelectionTest, AnEmulatedGuestNeedsASinglePassWithPaddingOrBeforeQemu9) {
-  ASSERT_OK_AND_ASSIGN(const auto padded, select_incoming_machine(make_support(), {}));
-  ASSERT_OK_AND_ASSIGN(auto rebooted, boot_machine(make_support(), padded.ShortDebugString()));
-  EXPECT_FALSE(rebooted.boot().has_memory_padding());
->>>>>>> f59c5a9
 
-<<<<<<< released
   EXPECT_OK(wire::check_machine_support(new_host, padded));
   EXPECT_ERROR(wire::check_machine_support(old_host, unpadded), ErrorCode::kFailedPrecondition);
   ASSERT_OK_AND_ASSIGN(const auto rebooted, boot_machine(old_host, unpadded.ShortDebugString()));
@@ -104,41 +82,37 @@ TEST(MachineSelectionTest, AnEmulatedGuestNeedsASinglePassWithPaddingOrBeforeQem
   EXPECT_OK(wire::check_machine_support(new_host, rebooted));
 }
 
-TEST(MachineSelectionTest, AGuestWithoutPaddingNeedsAHostThatCopiesInASinglePass) {
-  auto support = make_support(/*needs_memory_padding=*/true);
+TEST(MachineSelectionTest, AGuestThatLibvirtBootedMayReachAnOlderQemu) {
   ASSERT_OK_AND_ASSIGN(
       const auto machine,
-      select_boot_machine(make_support(), parse_message<wire::QemuSpec>("uses_libvirt: true"),
-                          /*vcpu_count=*/2));
+      select_boot_machine(make_support(), parse_message<wire::QemuSpec>("uses_libvirt: true")));
   EXPECT_FALSE(machine.boot().has_memory_padding());
-  EXPECT_OK(wire::check_machine_support(support, machine));
-  support.clear_can_copy_in_single_pass();
-  EXPECT_ERROR(wire::check_machine_support(support, machine), ErrorCode::kFailedPrecondition);
+  EXPECT_OK(wire::check_machine_support(make_support(/*needs_memory_padding=*/true), machine));
 }
 
-TEST(MachineSelectionTest, OnlyAnEmulatedGuestWithOneVcpuNeedsAHostWithDeviceSet2) {
+TEST(MachineSelectionTest, AGuestMovesOnlyToAHostThatKnowsItsDeviceSet) {
+  ASSERT_OK_AND_ASSIGN(auto machine, boot_machine(make_support(), ""));
+  EXPECT_EQ(machine.boot().device_set_version(), 3);
   auto support = make_support();
-  *support.mutable_accelerators(1) = support.accelerators(0);
-  support.mutable_accelerators(1)->set_name("kvm");
-  ASSERT_OK_AND_ASSIGN(const auto accelerated, boot_machine(support, "accelerator: 'kvm'", /*vcpu_count=*/1));
-  ASSERT_OK_AND_ASSIGN(const auto multiprocessor, boot_machine(support, "", /*vcpu_count=*/2));
-  ASSERT_OK_AND_ASSIGN(const auto uniprocessor, boot_machine(support, "", /*vcpu_count=*/1));
-  EXPECT_OK(wire::check_machine_support(support, accelerated));
-  EXPECT_OK(wire::check_machine_support(support, multiprocessor));
-  EXPECT_ERROR(wire::check_machine_support(support, uniprocessor), ErrorCode::kFailedPrecondition);
+  EXPECT_OK(wire::check_machine_support(support, machine));
   support.set_max_device_set_version(2);
-  EXPECT_OK(wire::check_machine_support(support, uniprocessor));
+  EXPECT_ERROR(wire::check_machine_support(support, machine), ErrorCode::kFailedPrecondition);
+  machine.mutable_boot()->set_device_set_version(2);
+  EXPECT_OK(wire::check_machine_support(support, machine));
 }
 
 TEST(MachineSelectionTest, AnEmulatedGuestNeedsASinglePassWithPaddingOrBeforeQemu9) {
   const wire::QemuMachine padded = make_padded_machine();
-  ASSERT_OK_AND_ASSIGN(auto unpadded, boot_machine(make_support(), ""));
-  EXPECT_TRUE(needs_single_pass(padded, /*is_before_qemu_9=*/true));
-  EXPECT_TRUE(needs_single_pass(padded, /*is_before_qemu_9=*/false));
-  EXPECT_TRUE(needs_single_pass(unpadded, /*is_before_qemu_9=*/true));
-  EXPECT_FALSE(needs_single_pass(unpadded, /*is_before_qemu_9=*/false));
-  unpadded.set_accelerator("kvm");
-  EXPECT_FALSE(needs_single_pass(unpadded, /*is_before_qemu_9=*/true));
+  ASSERT_OK_AND_ASSIGN(auto rebooted, boot_machine(make_support(), padded.ShortDebugString()));
+  EXPECT_FALSE(rebooted.boot().has_memory_padding());
+  EXPECT_TRUE(needs_single_pass(padded, 7));
+  EXPECT_TRUE(needs_single_pass(padded, 10));
+  EXPECT_TRUE(needs_single_pass(rebooted, 8));
+  EXPECT_FALSE(needs_single_pass(rebooted, 9));
+  rebooted.set_accelerator("kvm");
+  EXPECT_FALSE(needs_single_pass(rebooted, 7));
+  rebooted.mutable_boot()->set_has_memory_padding(true);
+  EXPECT_FALSE(needs_single_pass(rebooted, 7));
 }
 
 TEST(MachineSelectionTest, AFreezeBeyondThePauseDeadlineIsRefused) {
@@ -149,27 +123,12 @@ TEST(MachineSelectionTest, AFreezeBeyondThePauseDeadlineIsRefused) {
   const Result<> refusal = check_freeze_fits(spec, 250ms);
   ASSERT_TRUE(sim::check_error(refusal, ErrorCode::kLimitExceeded));
   EXPECT_THAT(refusal.error().message, testing::AllOf(HasSubstr("QEMU 9"), HasSubstr("--pause-deadline")));
-||||||| 3101ec1
-  EXPECT_OK(wire::check_machine_support(new_host, padded));
-  EXPECT_ERROR(wire::check_machine_support(old_host, unpadded), ErrorCode::kFailedPrecondition);
-  ASSERT_OK_AND_ASSIGN(const auto rebooted, boot_machine(old_host, unpadded.ShortDebugString()));
-  EXPECT_TRUE(rebooted.boot().has_memory_padding());
-=======
-  EXPECT_TRUE(needs_single_pass(padded, 7));
-  EXPECT_TRUE(needs_single_pass(padded, 10));
-  EXPECT_TRUE(needs_single_pass(rebooted, 8));
-  EXPECT_FALSE(needs_single_pass(rebooted, 9));
-  rebooted.set_accelerator("kvm");
-  EXPECT_FALSE(needs_single_pass(rebooted, 7));
-  rebooted.mutable_boot()->set_has_memory_padding(true);
-  EXPECT_FALSE(needs_single_pass(rebooted, 7));
->>>>>>> f59c5a9
 }
 
 TEST(MachineSelectionTest, AModelWithTheHostsFeaturesMovesOnlyBetweenEqualHosts) {
   ASSERT_OK_AND_ASSIGN(const auto machine, boot_machine(make_support(), "cpu_model: 'max'"));
   EXPECT_OK(wire::check_machine_support(make_support(), machine));
-  EXPECT_ERROR(wire::check_machine_support(make_support(/*host_cpu_digest=*/9), machine),
+  EXPECT_ERROR(wire::check_machine_support(make_support(false, /*host_cpu_digest=*/9), machine),
                ErrorCode::kFailedPrecondition);
 }
 
@@ -187,38 +146,12 @@ TEST(MachineSelectionTest, AGuestWithTheFirstDeviceSetArrivesOnlyByABoot) {
   *spec.mutable_machine() = make_padded_machine();
   EXPECT_OK(check_incoming_machine(support, spec));
 
-<<<<<<< released
   spec.mutable_machine()->mutable_boot()->clear_device_set_version();
   const Result<> refusal = check_incoming_machine(support, spec);
   ASSERT_TRUE(sim::check_error(refusal, ErrorCode::kFailedPrecondition));
   EXPECT_THAT(refusal.error().message, HasSubstr("stop and start the VM"));
   EXPECT_OK(wire::check_machine_support(make_support(), spec.machine()));
-  EXPECT_OK(select_boot_machine(support, spec, /*vcpu_count=*/2));
-||||||| 3101ec1
-TEST(MachineSelectionTest, AnAdoptedGuestKeepsTheMachineOfItsCommandLine) {
-  const wire::QemuMachine machine =
-      parse_machine(make_support(), {"qemu", "-machine", "pc-q35-7.1,usb=off", "-accel", "tcg", "-cpu",
-                                     "Haswell", "-machine", "memory-backend=ram"});
-  EXPECT_EQ(machine.type(), "pc-q35-7.1");
-  EXPECT_EQ(machine.cpu_model(), "Haswell");
-  EXPECT_TRUE(machine.boot().has_memory_padding());
-  // QEMU had dropped the features that the host lacks, and does so again on an equal host.
-  EXPECT_OK(wire::check_machine_support(make_support(), machine));
-  EXPECT_ERROR(wire::check_machine_support(make_support(false, /*host_cpu_digest=*/9), machine),
-               ErrorCode::kFailedPrecondition);
-=======
-TEST(MachineSelectionTest, AnAdoptedGuestKeepsTheMachineOfItsCommandLine) {
-  const wire::QemuMachine machine =
-      parse_machine(make_support(), {"qemu", "-machine", "pc-q35-7.1,usb=off", "-accel", "tcg", "-cpu",
-                                     "Haswell", "-machine", "memory-backend=ram"});
-  EXPECT_EQ(machine.type(), "pc-q35-7.1");
-  EXPECT_EQ(machine.cpu_model(), "Haswell");
-  EXPECT_TRUE(machine.boot().has_memory_padding());
-  // QEMU had dropped the features that the host lacks, and does so again on an equal host.
-  EXPECT_OK(wire::check_machine_support(make_support(), machine));
-  EXPECT_ERROR(wire::check_machine_support(make_support(/*host_cpu_digest=*/9), machine),
-               ErrorCode::kFailedPrecondition);
->>>>>>> f59c5a9
+  EXPECT_OK(select_boot_machine(support, spec));
 }
 
 }  // namespace

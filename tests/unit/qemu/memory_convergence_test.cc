@@ -4,26 +4,10 @@
 
 #include "base/common/sizes.h"
 #include "tests/support/simulator/assertions.h"
+#include "tests/unit/qemu/fake_link.h"
 
 namespace handoff::hypervisor {
 namespace {
-
-struct FakeLink final : MemoryLink {
-  uint32_t get_channel_count() const override { return 1; }
-  void add_channel(std::unique_ptr<Stream> /*input*/) override {}
-  bool report_external_copy(uint64_t /*sent_bytes*/) override { return false; }
-  void set_priority(MemoryPriority new_priority) override { priority = new_priority; }
-  void set_switchover_offset(uint64_t sent_bytes) override { switchover_offset = sent_bytes; }
-  void request_switchover() override {}
-  bool can_switch_over() override { return true; }
-  MemoryLinkStatistics get_statistics() const override { return statistics; }
-  std::optional<Error> get_error() const override { return std::nullopt; }
-  void close() override {}
-
-  MemoryPriority priority = MemoryPriority::kNormal;
-  MemoryLinkStatistics statistics;
-  uint64_t switchover_offset = UINT64_MAX;
-};
 
 class MemoryConvergenceTest : public testing::Test {
  protected:

@@ -56,6 +56,7 @@ class MemoryStreamTest : public testing::Test {
       tasks_.spawn([this]() -> Task<> {
         sender_->add_channel(std::move(source_streams_.server));
         while (co_await source_streams_.client->write_all(BufferList(1, chunk_))) {
+          written_bytes_ += chunk_.size();
         }
       });
       co_return;
@@ -89,6 +90,7 @@ class MemoryStreamTest : public testing::Test {
   MemoryReceiver receiver_{{network_, runner_, *destination_priority_}};
   rpc::Server server_{simulation_.get_default_node().get_runtime()};
   std::unique_ptr<MemorySender> sender_;
+  uint64_t written_bytes_ = 0;
   uint64_t received_bytes_ = 0;
   TaskScope tasks_;
 };
@@ -177,6 +179,35 @@ TEST_F(MemoryStreamTest, WaitsAtTheByteLimitWithoutATimeout) {
   EXPECT_NEAR(count_received_bytes(10s), 4 * kMiB, 2 * kMiB);
   sender_->set_byte_limit(UINT64_MAX);
   EXPECT_GT(count_received_bytes(1s), 16 * kMiB);
+}
+
+TEST_F(MemoryStreamTest, BlockedWriteEndsOnlyIfItFreezesQemu) {
+  start_copy();
+  sender_->set_paused(true);
+  simulation_.run_for(1s);
+  const uint64_t blocked_bytes = written_bytes_;
+  simulation_.run_for(1s);
+  EXPECT_EQ(written_bytes_, blocked_bytes);
+
+  sender_->set_read_ahead(true);
+  EXPECT_EQ(count_received_bytes(100ms), 0);
+  EXPECT_GE(written_bytes_, blocked_bytes + 4 * kMiB);
+
+  // The receiver checks the order of the bytes.
+  sender_->set_read_ahead(false);
+  sender_->set_paused(false);
+  const uint64_t buffered_bytes = written_bytes_;
+  EXPECT_GT(count_received_bytes(100ms), 2 * buffered_bytes);
+  EXPECT_FALSE(sender_->get_error());
+}
+
+TEST_F(MemoryStreamTest, FreezeThatOutlastsTheReadAheadEndsTheCopy) {
+  start_copy();
+  sender_->set_paused(true);
+  sender_->set_read_ahead(true);
+  simulation_.run_for(1s);
+  EXPECT_EQ(sender_->get_error().value_or(Error()).code, ErrorCode::kTimeout);
+  EXPECT_LT(written_bytes_, 32 * kMiB);
 }
 
 TEST_F(MemoryStreamTest, OnlyTheFinalPassExceedsTheBandwidthLimit) {

@@ -18,7 +18,9 @@ class ResponseProbeTest : public testing::Test {
       TaskScope qemu;
       qemu.spawn(serve_commands());
       co_await probe_.find_network_devices();
-      co_await probe_.read_initial_counts();
+      probe_.read_initial_counts();
+      // QEMU executes commands in order.
+      std::ignore = co_await monitor_.execute_command("x-query-virtio");
       resume_time_ = get_time();
       probe_.start();
       co_return co_await probe_.wait_for_delay();
