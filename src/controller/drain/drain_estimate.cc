@@ -28,8 +28,11 @@ Duration compute_transfer_duration(double byte_count, double write_bytes_per_sec
       .value_or(0s);
 }
 
+enum class Driver { kQemu, kStandIn };
+
 // Returns the median time that recent migrations of the driver took to prepare and to switch over.
-Duration measure_overhead(const Inventory& inventory, bool is_qemu) {
+Duration measure_overhead(const Inventory& inventory, Driver driver) {
+  const bool is_qemu = driver == Driver::kQemu;
   std::vector<Duration> durations;
   int examined_count = 0;
   for (auto entry = inventory.migrations.rbegin();
@@ -136,8 +139,8 @@ size_t get_slot_count(uint32_t requested_count, bool has_memory) {
 
 Duration estimate_drain_duration(const Inventory& inventory, const v1::DrainRequest& request,
                                  const MeasuredLoads& loads) {
-  const Duration qemu_overhead = measure_overhead(inventory, /*is_qemu=*/true);
-  const Duration stand_in_overhead = measure_overhead(inventory, /*is_qemu=*/false);
+  const Duration qemu_overhead = measure_overhead(inventory, Driver::kQemu);
+  const Duration stand_in_overhead = measure_overhead(inventory, Driver::kStandIn);
   const double memory_rate = measure_memory_rate(inventory, qemu_overhead);
   api::DrainWork work = describe_bandwidths(inventory, request);
   for (const auto& [name, host] : inventory.hosts) {

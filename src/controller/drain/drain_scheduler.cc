@@ -61,7 +61,7 @@ void record_start(stored::DrainHost& record, const Inventory& inventory, const H
   }
 }
 
-void withdraw_verdict(v1::DrainHost& status) {
+void revoke_safe_to_reboot(v1::DrainHost& status) {
   status.set_is_safe_to_reboot(false);
   add_blocker(status, "host", status.name(), "it was uncordoned after its drain had ended");
 }
@@ -170,7 +170,7 @@ void DrainScheduler::record_uncordon(const std::string& host_name) {
     if (host != active.drain->hosts.end() && !host->second.record.was_uncordoned()) {
       const auto record = inventory_.edit_record(host->second);
       record->set_was_uncordoned(true);
-      withdraw_verdict(*record->mutable_status());
+      revoke_safe_to_reboot(*record->mutable_status());
     }
   }
 }
@@ -229,7 +229,7 @@ v1::Drain DrainScheduler::describe_drain(const Drain& drain) const {
     if (const auto host = inventory_.find_host(status.name());
         host && status.is_safe_to_reboot() &&
         (!(*host)->record.is_cordoned() || !(*host)->group_ids.empty())) {
-      withdraw_verdict(status);
+      revoke_safe_to_reboot(status);
     }
   }
   return summary;

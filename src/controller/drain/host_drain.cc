@@ -16,7 +16,7 @@ constexpr Duration kMaxBackoff = 8s;
 constexpr Duration kCapacityRetryInterval = 1s;
 // How long a VM waits for a destination, and a host for a blocker that may disappear by itself.
 constexpr Duration kBlockerTimeout = 15s;
-// With host_restart_timeout, it exceeds the default grace periods before the VMs of a silent host restart.
+// With host_restart_timeout, it exceeds the default grace periods before the VMs of a timed-out host restart.
 constexpr Duration kRestartMargin = 30s;
 constexpr Duration kMinConfirmationInterval = 5ms;
 constexpr Duration kMaxConfirmationInterval = 500ms;

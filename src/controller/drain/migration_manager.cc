@@ -261,7 +261,7 @@ Task<> MigrationManager::run_migration(ActiveMigration active,
       co_await sleep_for(kRetryInterval);
     }
   });
-  // A new leader never repeats the start: the source may have finished and forgotten the migration.
+  // A new leader never repeats the start: the source may have finished the migration and erased its status.
   auto first_request =
       start_options ? send_start(group, *start_options) : fetch_progress(group, 0s, kHostCallTimeout);
   wire::MigrationStatus status = co_await poll_source(group, co_await first_request);
@@ -454,7 +454,7 @@ Task<MigrationManager::OwnerSearch> MigrationManager::find_owner(Group& group) {
     }
     if (destination.is_timed_out || get_time() >= deadline) {
       co_return OwnerSearch{.is_in_progress = co_await is_handoff_reported(group) ||
-                                              co_await has_silent_lease_holder(group)};
+                                              co_await has_timed_out_lease_holder(group)};
     }
     if (const auto host_status = co_await host_client_.fetch_status(destination.get_name())) {
       const wire::GroupStatus* status = find_group_status(**host_status, group.get_id());
@@ -493,16 +493,16 @@ Task<bool> MigrationManager::is_handoff_reported(const Group& group) {
 }
 
 // Whether a host of the migration that is down may have a storage lease, and thus be cut off only from here.
-Task<bool> MigrationManager::has_silent_lease_holder(const Group& group) {
+Task<bool> MigrationManager::has_timed_out_lease_holder(const Group& group) {
   const auto holders = co_await authority_.list_lease_holders(group);
   if (!holders) {
     co_return is_transient(holders.error());
   }
-  const auto is_silent_holder = [&](const std::string& name) {
+  const auto is_timed_out_holder = [&](const std::string& name) {
     return inventory_.hosts.at(name)->is_timed_out && holders->contains(name);
   };
-  co_return is_silent_holder(group.migration->source_host()) ||
-      is_silent_holder(group.migration->destination_host());
+  co_return is_timed_out_holder(group.migration->source_host()) ||
+      is_timed_out_holder(group.migration->destination_host());
 }
 
 // Only the destination sees when a guest with a network answers again. If the source has concluded from

@@ -76,7 +76,7 @@ class MigrationManager {
   void record_progress(const Group& group, const v1::Migration& migration, wire::MigrationStatus status);
   Task<OwnerSearch> find_owner(Group& group);
   Task<bool> is_handoff_reported(const Group& group);
-  Task<bool> has_silent_lease_holder(const Group& group);
+  Task<bool> has_timed_out_lease_holder(const Group& group);
   Task<> add_response_delay(const Group& group, wire::MigrationStatus& status);
   Task<> record_destination(Group& group, const wire::MigrationStatus& status);
   Task<> record_ownership(Group& group, wire::MigrationStatus& status);

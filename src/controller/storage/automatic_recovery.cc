@@ -59,7 +59,7 @@ bool AutomaticRecovery::declare_replicas_lost(const StorageServer& server) {
 std::vector<std::string> AutomaticRecovery::list_warnings() const {
   std::map<ServerId, uint64_t> counts_by_server_id;
   uint64_t blocked_count = 0;
-  std::string_view first_obstacle;
+  std::string_view first_blocking_reason;
   for (const auto& [log_id, wait] : waits_) {
     const auto log = logs_.find_live_log(log_id);
     if (!log || get_time() < wait.start_time + kEvidenceDelay) {
@@ -67,8 +67,8 @@ std::vector<std::string> AutomaticRecovery::list_warnings() const {
     }
     if (!is_declared_lost(inventory_.servers.at(wait.absent_server_id), (*log)->record)) {
       ++counts_by_server_id[wait.absent_server_id];
-    } else if (!wait.obstacle.empty() && blocked_count++ == 0) {
-      first_obstacle = wait.obstacle;
+    } else if (!wait.blocking_reason.empty() && blocked_count++ == 0) {
+      first_blocking_reason = wait.blocking_reason;
     }
   }
   std::vector<std::string> warnings;
@@ -82,7 +82,7 @@ std::vector<std::string> AutomaticRecovery::list_warnings() const {
   if (blocked_count > 0) {
     warnings.push_back(
         fmt::format("{} logs may have lost writes, and wait for 'handoff storage recover'; for example, {}",
-                    blocked_count, first_obstacle));
+                    blocked_count, first_blocking_reason));
   }
   for (const auto& [server_id, recoveries] : recoveries_) {
     if (get_time() < recoveries.end_time + kRecoveryWarningDuration) {
@@ -167,7 +167,7 @@ Task<Result<>> AutomaticRecovery::end_wait(LogId log_id) {
   }
   if (const auto entry = waits_.find(log_id);
       entry != waits_.end() && report.state() == v1::RECOVERY_STATE_BLOCKED) {
-    entry->second.obstacle = fmt::format("{}: {}", report.subject(), report.reason());
+    entry->second.blocking_reason = fmt::format("{}: {}", report.subject(), report.reason());
   }
   co_return make_error(ErrorCode::kUnavailable, "{}", report.reason());
 }

@@ -27,7 +27,7 @@ class AutomaticRecovery {
     std::vector<StartId> start_ids;
     TimePoint start_time;
     // Why the log needs an operator's recovery, or empty.
-    std::string obstacle{};
+    std::string blocking_reason{};
   };
   struct Recoveries {
     uint64_t log_count = 0;

@@ -11,7 +11,7 @@ namespace handoff::controller {
 
 CatalogCreator::CatalogCreator(const TermContext& context, Catalog& catalog)
     : context_(context), inventory_(context.inventory), catalog_(catalog) {
-  // An empty etcd says nothing about a cluster whose nodes are silent.
+  // An empty etcd says nothing about a cluster whose nodes have not reported.
   if (!has_stored_cluster_id_ && !has_stored_logs_ && !context.options.is_new_cluster) {
     catalog_.mark_outdated();
   }

@@ -26,7 +26,9 @@ Task<Result<>> CatalogRecovery::plan_recovery() {
         sanitize_reason("the records that etcd lacks: " + creator_.get_refusal().error().message));
     co_return {};
   }
-  if (!co_await log_recovery_.plan_recovery(/*is_damaged=*/prefers_etcd_ || catalog_.is_damaged())) {
+  const RecoveryCondition condition =
+      prefers_etcd_ || catalog_.is_damaged() ? RecoveryCondition::kAlways : RecoveryCondition::kNoQuorum;
+  if (!co_await log_recovery_.plan_recovery(condition)) {
     co_return make_error(
         ErrorCode::kFailedPrecondition, "no recovery is possible or needed yet; {}",
         inventory_.check_writable() ? "repeat the command" : inventory_.check_writable().error().message);

@@ -89,7 +89,7 @@ Task<Result<wire::GroupLayout>> KnownEnds::begin_ownership(const Group& group) {
   // The catalog lacks these while it names an owner, and the background probe waits for the group's lock.
   const auto detachment_ends = co_await read_detachment_ends(inventory_, logs_, group.record);
   std::vector<Task<Result<>>> checks;
-  for (const LogId log_id : list_log_ids(group, /*has_known_end=*/true)) {
+  for (const LogId log_id : list_log_ids(group, EndState::kKnown)) {
     checks.push_back(check_quorum(log_id));
   }
   CO_RETURN_IF_ERROR(co_await run_all(std::move(checks)));
@@ -101,7 +101,7 @@ Task<Result<wire::GroupLayout>> KnownEnds::begin_ownership(const Group& group) {
     }
   }
   probed_group_ids_.erase(group.get_id());
-  for (const LogId log_id : list_log_ids(group, /*has_known_end=*/true)) {
+  for (const LogId log_id : list_log_ids(group, EndState::kKnown)) {
     forget_known_end(*inventory_.edit_record(inventory_.logs.at(log_id)));
   }
   co_return std::move(layout);
@@ -111,7 +111,7 @@ void KnownEnds::end_ownership(const Group& group, const ownership::FinalPosition
   if (may_have_owner(group.record) && has_ownership_log(inventory_, group.record)) {
     return;
   }
-  const std::vector<LogId> log_ids = list_log_ids(group, /*has_known_end=*/false);
+  const std::vector<LogId> log_ids = list_log_ids(group, EndState::kUnknown);
   for (const wire::FinalPosition& entry : positions) {
     if (contains_value(log_ids, entry.log_id())) {
       record_end(LogId(entry.log_id()), entry.position());
@@ -125,12 +125,12 @@ void KnownEnds::request_probe(const Group& group) {
   }
 }
 
-std::vector<LogId> KnownEnds::list_log_ids(const Group& group, bool has_known_end) const {
+std::vector<LogId> KnownEnds::list_log_ids(const Group& group, EndState state) const {
   std::vector<LogId> log_ids = list_data_log_ids(inventory_, group.record);
   log_ids.emplace_back(group.record.ownership_log_id());
   std::erase_if(log_ids, [&](LogId log_id) {
     const auto log = logs_.find_live_log(log_id);
-    return !log || (*log)->record.has_known_end() != has_known_end;
+    return !log || (*log)->record.has_known_end() != (state == EndState::kKnown);
   });
   return log_ids;
 }
@@ -145,7 +145,7 @@ bool KnownEnds::needs_probe(const Group& group) const {
     record.clear_is_abandoned();
   }
   return (!may_have_owner(record) || !has_ownership_log(inventory_, record)) &&
-         !list_log_ids(group, /*has_known_end=*/false).empty();
+         !list_log_ids(group, EndState::kUnknown).empty();
 }
 
 void KnownEnds::record_end(LogId log_id, const wire::LogPosition& position) {
@@ -217,7 +217,7 @@ Task<Result<>> KnownEnds::probe_ends(GroupId group_id) {
     co_return {};
   };
   std::vector<Task<Result<>>> probes;
-  for (const LogId log_id : list_log_ids(*group, /*has_known_end=*/false)) {
+  for (const LogId log_id : list_log_ids(*group, EndState::kUnknown)) {
     probes.push_back(probe_end(log_id));
   }
   for (Result<>& result : co_await collect_results(std::move(probes))) {

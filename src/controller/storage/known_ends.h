@@ -27,7 +27,9 @@ class KnownEnds {
   void request_probe(const Group& group);
 
  private:
-  std::vector<LogId> list_log_ids(const Group& group, bool has_known_end) const;
+  enum class EndState { kKnown, kUnknown };
+
+  std::vector<LogId> list_log_ids(const Group& group, EndState state) const;
   bool needs_probe(const Group& group) const;
   void record_end(LogId log_id, const wire::LogPosition& position);
   Task<Result<repair::ReplicaReplies>> probe_trusted_quorum(LogId log_id, Epoch owner_epoch);

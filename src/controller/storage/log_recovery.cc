@@ -36,7 +36,7 @@ wire::Position get_seen_position(const Log& log) {
 
 }  // namespace
 
-Task<bool> LogRecovery::plan_recovery(bool is_damaged) {
+Task<bool> LogRecovery::plan_recovery(RecoveryCondition condition) {
   Inventory& inventory = context_.inventory;
   if (!logs_.find_live_log(log_id_)) {
     co_return false;
@@ -52,14 +52,14 @@ Task<bool> LogRecovery::plan_recovery(bool is_damaged) {
     co_await logs_.adopt_newer_membership(layout_);
     const auto log = logs_.find_live_log(log_id_);
     if (!log || (*log)->record.membership_number() != layout_.membership().number()) {
-      co_return co_await plan_recovery(is_damaged);
+      co_return co_await plan_recovery(condition);
     }
     report_.set_log_id(log_id_);
     report_.set_subject(fmt::format("log {}", log_id_));
     block_recovery(survey.error());
     co_return true;
   }
-  if (!survey || !(is_damaged || needs_recovery(*survey))) {
+  if (!survey || !(condition == RecoveryCondition::kAlways || needs_recovery(*survey))) {
     co_return false;
   }
   co_await add_learners(*survey);
@@ -239,7 +239,7 @@ Result<> LogRecovery::check_absent_members(const repair::Survey& survey) const {
 // A witness that shows more has quarantined a member, which then does not vote.
 Result<> LogRecovery::check_no_loss_is_detected(const Log& log, const repair::Survey& survey) const {
   if (log.record.has_image()) {
-    // No import succeeds before the catalog has its seal, but a lossy recovery can forget that.
+    // No import succeeds before the catalog has its seal, but a lossy recovery can lose that record.
     if (!interrupted_image_.empty() &&
         !context_.inventory.images.at(interrupted_image_).record.needs_confirmation()) {
       return {};
@@ -434,7 +434,7 @@ Task<Result<>> LogRecovery::force_recovery() {
   const Epoch data_epoch = co_await find_last_data_epoch(group_id);
   recovery_.promised_epoch = std::max(recovery_.promised_epoch, data_epoch);
   // Neither membership numbers nor epochs rise by one per microsecond. If the clock is behind the known ones,
-  // the stride alone skips those that a lossy recovery of the catalog has forgotten.
+  // the stride alone skips those that a lossy recovery of the catalog has lost.
   const uint64_t wall_time_us = std::max(0ns, Duration(context_.get_wall_time_ns())) / 1us;
   const uint64_t max_used_number = std::max<uint64_t>(
       {wall_time_us, layout_.membership().number() + 1, recovery_.promised_epoch, recovery_.minimum.epoch});

@@ -14,6 +14,12 @@ enum class RecoveryTrigger {
   kDeclaredLoss,
 };
 
+enum class RecoveryCondition {
+  kNoQuorum,
+  // For a log whose contents are unusable, although it may have a quorum.
+  kAlways,
+};
+
 // Plans and performs the recovery of one log that has lost its quorum.
 class LogRecovery {
  public:
@@ -26,9 +32,9 @@ class LogRecovery {
         log_id_(log_id),
         trigger_(trigger) {}
 
-  // Asks the members and changes no replica. Returns false if the log was deleted, or has a quorum and
-  // is_damaged is not set.
-  Task<bool> plan_recovery(bool is_damaged = false);
+  // Asks the members and changes no replica. Returns false if the log was deleted, or does not meet
+  // `condition`.
+  Task<bool> plan_recovery(RecoveryCondition condition = RecoveryCondition::kNoQuorum);
   // Precondition: the report's state is PLANNED.
   Task<> run_recovery();
 

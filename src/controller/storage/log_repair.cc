@@ -309,7 +309,7 @@ Task<Result<>> LogRepair::salvage_from_nonmembers(SalvageSources source_kind) {
       } else if (probe->has_state() && (source_kind == SalvageSources::kAllNonmembers ||
                                         probe->status() != wire::LOG_STATUS_UNKNOWN_LOG)) {
         const auto salvage = co_await caller.salvage_lost_extents(member, source, /*should_read_data=*/true);
-        // A learner of an earlier release exports nothing.
+        // kNotFound: `source` has no replica to export.
         if (!salvage && salvage.error().code != ErrorCode::kNotFound) {
           result = Failure(salvage.error());
         }

@@ -222,7 +222,7 @@ Task<> ReplicaScanner::remove_if_deleted(const StorageServer& server, LogId log_
   }
 }
 
-// Every membership is in the catalog before a server sees it, so only a lossy recovery forgets one.
+// Every membership is in the catalog before a server sees it, so only a lossy recovery loses one.
 Task<> ReplicaScanner::adopt_membership(const StorageServer& server, LogId log_id) {
   const repair::ReplicaCaller caller(context_.clients, log_id);
   const auto response = co_await caller.call(server.get_descriptor(), wire::kProbe);

@@ -67,10 +67,6 @@ Task<std::map<LogId, std::string>> find_logs_out_of_reach(const Inventory& inven
   for (size_t index = 0; index < users.size(); ++index) {
     const auto& [host_name, used_ids] = users[index];
     const Result<wire::PingServersResponse>& response = responses[index];
-    // A host of version 0.1 lacks the method, and storage servers are upgraded before the hosts.
-    if (!response && response.error().code == ErrorCode::kProtocolError) {
-      continue;
-    }
     for (const LogId log_id : used_ids) {
       const auto log = inventory.logs.find(log_id);
       if (log == inventory.logs.end() || !repair.has_healthy_quorum(log->second, excluded_server_ids)) {

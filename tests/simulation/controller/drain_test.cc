@@ -1,4 +1,5 @@
-#include "protocol/controller_client.h"
+#include "protocol/methods/controller_client.h"
+#include "protocol/methods/external_migration_methods.h"
 #include "protocol/methods/host_methods.h"
 #include "tests/simulation/controller/controller_test.h"
 
