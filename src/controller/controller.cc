@@ -235,7 +235,7 @@ Task<Result<>> Controller::check_access(LeadershipTerm& term, Access access) con
   if (access == Access::kCommand) {
     co_return co_await term.catalog.confirm_writable();
   }
-  // If etcd has gone back, the first reports show that.
+  // If etcd lacks transactions, the catalog witnesses in the first reports show that.
   const bool may_be_current =
       term.catalog.is_verified() || (!term.catalog.is_outdated() && get_time() >= first_report_deadline_);
   if (access == Access::kQuery && !may_be_current) {

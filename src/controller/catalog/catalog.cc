@@ -299,7 +299,7 @@ Task<Result<>> Catalog::commit_transaction() {
 }
 
 // `mutations` give etcd the records of the log's head. Nodes learn the position only once etcd has it, so one
-// that knows a later position proves that etcd has gone back.
+// that knows a later position proves that etcd lacks transactions.
 Task<Result<>> Catalog::commit_to_cache(std::vector<Mutation> mutations) {
   stored::CatalogMarker marker = cache_.get_marker();
   *marker.mutable_head() = log_->get_head();

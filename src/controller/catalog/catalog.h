@@ -62,16 +62,16 @@ class Catalog {
   bool is_known_to_exist() const { return witness_.position().sequence() != 0; }
   // A replica of `layout` has a head. Unlike a witness, it does not tell where the log ends.
   void record_found_log(const wire::LogLayout& layout);
-  // The cluster has had more than get_records().
+  // Makes is_outdated() true until the log has replaced get_records().
   void mark_outdated() { loaded_position_.reset(); }
   // Creates the replicas of `layout` unless they exist. If the log then has no records, it receives etcd's
   // and those of the writer. Precondition: the cluster has no catalog with another membership.
   void request_creation(const wire::LogLayout& layout);
-  // Says why request_creation has not been called.
+  // `reason` says why request_creation has not been called.
   void set_creation_obstacle(std::string reason);
 
-  // The rest serves a forced recovery of the log, which gives it a minimum epoch above that of its head.
-  // Whichever leader then opens the log continues it from the more advanced of the log and etcd.
+  // The remaining methods serve a forced recovery of the log, which gives it a minimum epoch above that of
+  // its head. Whichever leader then opens the log continues it from the more advanced of the log and etcd.
 
   // The log has a quorum, but lacks the known end or usable records.
   bool is_damaged() const { return is_damaged_; }

@@ -14,7 +14,8 @@ struct ControllerOptions {
   bool is_new_cluster = false;
   // A node that has not reported for this long is down, and a host's VMs are restarted.
   Duration node_timeout = 5s;
-  // The time that a down host gets to return after storage has, or after a host that vanished with it.
+  // Delays the takeover from a down host after storage, or another host that timed out with it, reports
+  // again.
   Duration takeover_grace_period = 10s;
   // Replaces node_timeout for a host that has announced a graceful restart.
   Duration host_restart_timeout = 60s;

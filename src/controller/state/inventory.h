@@ -120,7 +120,7 @@ class Inventory {
   // Until then, a host's last report shows that it belongs to a cluster with a catalog. No ID is generated.
   TimePoint host_catalog_expiry_time = TimePoint::min();
   HostMap hosts;
-  // Such a host rejoins cordoned.
+  // A host with one of these names is cordoned when it reports again.
   HostNameSet deleted_host_names;
   EntityMap<ServerId, StorageServer> servers;
   EntityMap<LogId, Log> logs;
