@@ -74,11 +74,11 @@ Task<Result<wire::StorageReportResponse>> handle_storage_report(LeadershipTerm& 
   // A server of version 0.2 adds the cordons of all hosts, which can exceed the size limit of a record.
   status.DiscardUnknownFields();
   take_catalog_witness(term, status);
-  const uint64_t cluster_id = status.cluster_id();
+  const ClusterId cluster_id{status.cluster_id()};
   const bool adopts_cluster_id = cluster_id == 0;
-  const uint64_t server_id = status.server().server_id();
+  const ServerId server_id{status.server().server_id()};
   CO_ASSIGN_OR_RETURN(auto response, co_await term.storage_registry.handle_report(std::move(status)));
-  if (!wire::check_cluster_id("the server", cluster_id, response.cluster_id())) {
+  if (!wire::check_cluster_id("the server", cluster_id, ClusterId(response.cluster_id()))) {
     co_return std::move(response);
   }
   Inventory& inventory = term.inventory;

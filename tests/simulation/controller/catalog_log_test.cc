@@ -195,7 +195,7 @@ TEST_F(CatalogLogTest, AcquiresTheLogAgainAfterTheDelayedFenceOfAnEarlierLeader)
   wire::Holder holder;
   holder.set_host_name("deposed");
   ASSERT_OK(storage.get_admin_node().run(repair::raise_promised_epoch(
-      storage.get_admin_pool(), witness.layout(), witness.position().epoch() + 3, holder)));
+      storage.get_admin_pool(), witness.layout(), Epoch(witness.position().epoch()) + 3, holder)));
   const MetadataWriter* const first_writer = writer;
   EXPECT_TRUE(commit_transaction({make_record(0, "new")}));
   EXPECT_EQ(writer, first_writer);

@@ -169,7 +169,7 @@ TEST_F(CatalogRecoveryTest, FailoverAtAnyTimeDuringARecoveryLeavesNoRecordUnmark
     restart_leader();
     replace_two_servers();
     const size_t leader_index = *controllers.find_leader();
-    const uint64_t log_id = recover("is_dry_run: true").catalog().log_id();
+    const LogId log_id{recover("is_dry_run: true").catalog().log_id()};
     start_call("RecoverStorage", "accepts_data_loss: true");
     // The first change is the new replica.
     while (!storage.probe_replica(1, log_id)->has_state()) {

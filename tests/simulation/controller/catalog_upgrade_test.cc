@@ -143,7 +143,7 @@ TEST_F(CatalogUpgradeTest, LabeledLogWithoutARecordLeavesEtcdToTheOldVersion) {
 TEST_F(CatalogUpgradeTest, ReplicasThatMissedTheirDeletionBlockNothing) {
   create_image("deleted", 2);
   ASSERT_OK(storage.get_admin_node().run(
-      repair::remove_replica(storage.get_admin_pool(), storage.get_server(0), 2, 0)));
+      repair::remove_replica(storage.get_admin_pool(), storage.get_server(0), LogId(2), 0)));
   EXPECT_FALSE(start_upgraded_controller().is_read_only());
 }
 

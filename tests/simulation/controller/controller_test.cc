@@ -3,7 +3,6 @@
 #include <google/protobuf/text_format.h>
 
 #include "base/common/log.h"
-#include "controller/placement/replica_placement.h"
 #include "host/nbd/client.h"
 #include "protocol/catalog_ids.h"
 #include "replication/repair/repair.h"
@@ -39,7 +38,7 @@ ControllerTest::ControllerTest(FleetOptions options)
                        options.host_bytes_per_second);
   }
   simulation.run_for(1500ms);
-  if (options.server_count >= controller::kReplicaCount) {
+  if (options.server_count >= wire::kReplicaCount) {
     controllers.wait_for_catalog();
   }
 }

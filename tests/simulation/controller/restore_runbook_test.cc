@@ -188,7 +188,7 @@ TEST_F(RestoreRunbookTest, DiskThatAnEarlierReleaseRecoveredCanBeDeleted) {
   // Earlier releases set no min_membership_number, and a record that they rebuilt has no released_epoch.
   const repair::ForcedRecovery recovery{
       .members = {storage.get_server(0), storage.get_server(1), storage.get_server(2)},
-      .promised_epoch = 100};
+      .promised_epoch = Epoch(100)};
   ASSERT_OK(storage.get_admin_node().run(repair::force_recovery(
       storage.get_admin_pool(), log, recovery, [](wire::Membership) -> Task<Result<>> { co_return {}; })));
   ASSERT_OK(restore_and_compare({}));
