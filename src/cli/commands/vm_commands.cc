@@ -59,14 +59,14 @@ v1::VmDiskRequest make_disk_request(const Invocation& invocation) {
   return request;
 }
 
-Result<Output> attach_disk(Invocation& invocation) {
+Result<Output> attach_vm_disk(Invocation& invocation) {
   v1::VmDiskRequest request = make_disk_request(invocation);
   request.set_target(invocation.get_string("--target"));
   ASSIGN_OR_RETURN(const auto response, invocation.call(client::kAttachVmDisk, request));
   return Output(response).set_text(response.disk_xml());
 }
 
-Result<Output> detach_disk(Invocation& invocation) {
+Result<Output> detach_vm_disk(Invocation& invocation) {
   RETURN_IF_ERROR(invocation.call(client::kDetachVmDisk, make_disk_request(invocation)));
   return Output().set_text("Detached the disk.\n");
 }
@@ -259,14 +259,14 @@ CommandGroup make_vm_commands() {
                           {"--target", kNameType,
                            "Hot-plug it as this device, such as vdb, or insert it into this CD-ROM drive"}},
            .examples = {"web data --target vdb", "web web-root"},
-           .run = attach_disk,
+           .run = attach_vm_disk,
            .notes =
                "Without --target, pass the element to 'virsh blockcopy --xml' or 'virsh attach-device'."},
           {.verb = "detach-disk",
            .help = "Unplug a disk from an adopted domain, and release it",
            .parameters = {name, disk},
            .examples = {"web data"},
-           .run = detach_disk},
+           .run = detach_vm_disk},
           {.verb = "migrate",
            .help = "Live-migrate a VM and wait for the outcome",
            .parameters = concatenate_parameters(

@@ -17,8 +17,8 @@
 namespace handoff::bench {
 namespace {
 
-constexpr Duration kPollInterval = 100ms;
-constexpr Duration kCancelTimeout = 15s;
+constexpr Duration kRolloutPollInterval = 100ms;
+constexpr Duration kRolloutCancelTimeout = 15s;
 
 std::vector<std::string> format_options(const RunContext& context, const Move& move,
                                         const v1::DrainRequest& request) {
@@ -98,10 +98,10 @@ class RolloutRun {
       }
     });
     for (bool has_exited = false; !has_exited;) {
-      has_exited = process.has_exited(kPollInterval);
+      has_exited = process.has_exited(kRolloutPollInterval);
       if (Result<> polled = poll_rollout(); !polled) {
         // Lets a cancellation store its request, although the run is interrupted.
-        std::ignore = process.has_exited(arguments.front() == "cancel" ? kCancelTimeout : 0s);
+        std::ignore = process.has_exited(arguments.front() == "cancel" ? kRolloutCancelTimeout : 0s);
         return polled;
       }
     }

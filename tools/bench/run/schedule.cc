@@ -3,7 +3,7 @@
 namespace handoff::bench {
 namespace {
 
-constexpr Duration kPollInterval = 10ms;
+constexpr Duration kSchedulePollInterval = 10ms;
 
 enum class Progress { kPending, kStarted, kEnded };
 
@@ -40,7 +40,7 @@ class Schedule {
 
   Result<> wait_for_progress(size_t index, Progress expected) const {
     while (progress_[index] < expected) {
-      RETURN_IF_ERROR(cancellation_.sleep_for(kPollInterval));
+      RETURN_IF_ERROR(cancellation_.sleep_for(kSchedulePollInterval));
     }
     return {};
   }
