@@ -21,6 +21,10 @@ set(HANDOFF_SANITIZE "" CACHE STRING "Value of -fsanitize=, such as address,unde
 if(HANDOFF_SANITIZE)
   add_compile_options(-O1 -fsanitize=${HANDOFF_SANITIZE} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${HANDOFF_SANITIZE})
+  # One translation unit for each target, whose files must therefore not share a name with internal linkage.
+  # journal/decisions/ci-duration.md has the gain.
+  set(CMAKE_UNITY_BUILD ON)
+  set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
 endif()
 
 option(HANDOFF_FUZZ "Add libFuzzer's coverage instrumentation and build the targets in tests/fuzz" OFF)

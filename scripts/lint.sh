@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs every linter. It needs a complete build in build/, which scripts/test.sh makes.
+# Runs every linter. It needs a complete build in build-asan/, which `scripts/test.sh lint` makes.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -13,5 +13,7 @@ find_files -name '*.sh' -o -path ./.ci/run | xargs -0 shellcheck -x
 find_files -name '*.py' | xargs -0 /usr/bin/python3 -m flake8 --max-line-length 110
 find_files -name '*.py' -not -path './tests/*' |
   xargs -0 -r /usr/bin/python3 -m mypy --strict --ignore-missing-imports --cache-dir build/mypy-cache
-find_files -name '*.cc' | xargs -0 -n 1 -P "$(nproc)" clang-tidy-19 -p build --quiet 2> >(grep -v 'warnings\? generated' >&2)
+# Each translation unit of that build is a whole target, so the headers are parsed once for all of its files.
+run-clang-tidy-19 -p build-asan -quiet -config-file .clang-tidy -source-filter '(?!.*\.pb\.cc$)' |
+  grep -v -e 'warnings\? generated' -e '^$'
 echo "Lint passed"

@@ -15,63 +15,85 @@ run_ctest() {
   ctest --parallel "$(nproc)" --output-on-failure --no-tests=error --progress --test-dir "$@"
 }
 
-# Each test starts a cluster, so a worker gets 4 cores.
-run_pytest() {
-  HANDOFF_BUILD_DIR=$PWD/$1 /usr/bin/python3 -m pytest -q -n "$((($(nproc) + 3) / 4))" "${@:2}"
-}
-
-# Builds the target $1 in the directory that the stages asan and fuzz share.
+# Builds the targets "$@" in the directory that the stages asan, fuzz and lint share.
 build_with_asan() {
   configure_build build-asan -DHANDOFF_SANITIZE=address,undefined -DHANDOFF_FUZZ=ON
-  cmake --build build-asan --target "$1"
+  cmake --build build-asan --target "$@"
 }
 
-# The clusters mostly wait, so the linters use the idle cores meanwhile.
-run_integration_and_lint() {
-  local status=0
-  chrt --idle 0 scripts/lint.sh >build/lint.log 2>&1 &
-  run_pytest build tests || status=$?
-  wait $! || status=$?
-  cat build/lint.log
-  return "$status"
+build_with_tsan() {
+  configure_build build-tsan -DHANDOFF_SANITIZE=thread
+  cmake --build build-tsan --target "${threaded_tests[@]}"
 }
 
-run_stage() {
-  case $1 in
-    unit) run_ctest build ;;
-    seeds)
-      scripts/test-seeds.sh "$((seed + 2))" "$((seed + 4))" ctest --parallel "$(nproc)" --output-on-failure \
-        --no-tests=error --test-dir build --tests-regex "($bound_suites)Test"
-      ;;
-    integration) run_pytest build tests ;;
-    integration+lint) run_integration_and_lint ;;
-    model) specs/check.py ;;
-    lint) scripts/lint.sh ;;
-    asan)
-      build_with_asan all
-      HANDOFF_SEED=$((seed + 1)) run_ctest build-asan
-      ;;
-    tsan)
-      configure_build build-tsan -DHANDOFF_SANITIZE=thread
-      cmake --build build-tsan --target "${threaded_tests[@]}"
-      run_ctest build-tsan --label-regex "^($(IFS='|' && echo "${threaded_tests[*]}"))\$"
-      ;;
-    fuzz)
-      build_with_asan fuzzers
-      scripts/fuzz.sh
-      ;;
-    *)
-      echo "Unknown stage: $1" >&2
-      exit 2
-      ;;
-  esac
+run_asan_tests() {
+  HANDOFF_SEED=$((seed + 1)) run_ctest build-asan "$@"
 }
 
-(($# > 0)) || set -- unit seeds integration+lint model asan tsan fuzz
+# Runs the stages "$@" in order. A failure ends the script.
+run_stages() {
+  local stage
+  for stage in "$@"; do
+    echo "== $stage (at $SECONDS s)"
+    case $stage in
+      build)
+        configure_build build
+        cmake --build build
+        ;;
+      unit) run_ctest build ;;
+      seeds)
+        scripts/test-seeds.sh "$((seed + 2))" "$((seed + 4))" ctest --parallel "$(nproc)" --output-on-failure \
+          --no-tests=error --test-dir build --tests-regex "($bound_suites)Test"
+        ;;
+      # Each test starts a cluster, so a worker gets 4 cores.
+      integration) HANDOFF_BUILD_DIR=$PWD/build /usr/bin/python3 -m pytest -q -n "$((($(nproc) + 3) / 4))" tests ;;
+      model) specs/check.py ;;
+      lint)
+        build_with_asan all
+        scripts/lint.sh
+        ;;
+      sanitizer-builds)
+        build_with_asan all fuzzers
+        build_with_tsan
+        ;;
+      asan-simulation) run_asan_tests --label-regex simulation ;;
+      asan-unit) run_asan_tests --label-exclude simulation ;;
+      asan)
+        build_with_asan all
+        run_asan_tests
+        ;;
+      tsan)
+        build_with_tsan
+        run_ctest build-tsan --label-regex "^($(IFS='|' && echo "${threaded_tests[*]}"))\$"
+        ;;
+      fuzz)
+        build_with_asan fuzzers
+        scripts/fuzz.sh
+        ;;
+      *)
+        echo "Unknown stage: $stage" >&2
+        exit 2
+        ;;
+    esac
+  done
+}
+
+# The clusters mostly wait, so the stages that depend on no real clock use the idle cores meanwhile.
+run_all_stages() {
+  local integration_id background_id status=0
+  run_stages unit seeds
+  run_stages integration &
+  integration_id=$!
+  (chrt --idle --pid 0 "$BASHPID" && run_stages sanitizer-builds lint model asan-simulation) &>build/background.log &
+  background_id=$!
+  wait "$integration_id" || status=$?
+  wait "$background_id" || status=$?
+  cat build/background.log
+  ((status == 0)) || exit "$status"
+  run_stages asan-unit tsan fuzz
+}
+
 install_packages scripts/packages.txt scripts/test-packages.txt
-configure_build build
-cmake --build build
-for stage in "$@"; do
-  echo "== $stage (at $SECONDS s)"
-  run_stage "$stage"
-done
+run_stages build "$@"
+(($# > 0)) || run_all_stages
+echo "== passed (at $SECONDS s)"
