@@ -23,7 +23,7 @@ constexpr Duration kAnnouncementTimeout = 15s;
 constexpr Duration kMaxAnnouncementReportTimeout = 4s;
 constexpr Duration kInitialHoldTimeout = 5s;
 constexpr Duration kMaxHoldTimeout = 10min;
-constexpr Duration kWriteRetryInterval = 500ms;
+constexpr Duration kCleanStopRetryInterval = 500ms;
 constexpr Duration kMaxRunLease = 24h;
 constexpr int kMaxStoppedIncarnationCount = 16;
 
@@ -135,7 +135,7 @@ Task<uint64_t> Host::sum_over_shards(uint64_t (GroupTable::*get_value)() const) 
 
 // Until the announcement, an operator can still migrate or close whatever needs the space.
 Task<> Host::reserve_clean_stop(CleanStopWriter& writer) {
-  for (bool has_failed = false;; co_await sleep_for(kWriteRetryInterval)) {
+  for (bool has_failed = false;; co_await sleep_for(kCleanStopRetryInterval)) {
     const uint64_t size = co_await sum_over_shards(&GroupTable::get_max_suspended_size);
     const Result<> reserved = co_await writer.reserve_space(size);
     if (reserved) {
@@ -225,7 +225,7 @@ Task<Result<>> Host::suspend_groups() {
     if (clean_stop.groups().empty()) {
       break;
     }
-    co_await sleep_for(kWriteRetryInterval);
+    co_await sleep_for(kCleanStopRetryInterval);
   }
   // Another host may acquire the disks before this one returns with the witnesses of its last flushes.
   if (co_await sum_over_shards(&GroupTable::get_removed_group_count) != reported_removed_group_count_) {

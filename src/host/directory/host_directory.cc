@@ -14,7 +14,7 @@ namespace {
 
 // Guests wait for a restart. A controller that answers later still refuses the host's reports.
 constexpr Duration kClusterCheckTimeout = 500ms;
-constexpr Duration kWriteRetryInterval = 5s;
+constexpr Duration kIdentityRetryInterval = 5s;
 
 std::string get_identity_path(const HostOptions& options) {
   return options.data_directory + "/host-identity";
@@ -70,7 +70,7 @@ void HostDirectory::adopt_cluster_id(ClusterId cluster_id) {
     std::string text;
     google::protobuf::TextFormat::PrintToString(identity_, &text);
     while (!co_await replace_file(file_system_, get_identity_path(options_), Buffer::copy_from(text))) {
-      co_await sleep_for(kWriteRetryInterval);
+      co_await sleep_for(kIdentityRetryInterval);
     }
   });
 }

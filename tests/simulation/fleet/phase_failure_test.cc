@@ -10,9 +10,9 @@ namespace {
 using testing::Combine;
 using testing::Values;
 
-constexpr Duration kHoldDuration = 20ms;
+constexpr Duration kPhaseHoldDuration = 20ms;
 constexpr Duration kFinalMemoryDuration = 5ms;
-constexpr Duration kMaxAbortedPause = kHoldDuration + 300ms;
+constexpr Duration kMaxAbortedPause = kPhaseHoldDuration + 300ms;
 // Longer than the lease and every timeout of a handoff.
 constexpr Duration kOutageDuration = 20s;
 constexpr GuestOptions kGuest{
@@ -50,7 +50,7 @@ class PhaseFailureTest
   PhaseFailureTest() {
     const std::string& variant = std::get<2>(GetParam());
     vm.options.final_memory_duration = variant == "_without_memory" ? 0ms : kFinalMemoryDuration;
-    migration_id = MigrationId(hold_migration(vm, phase, kHoldDuration, variant == "_external"));
+    migration_id = MigrationId(hold_migration(vm, phase, kPhaseHoldDuration, variant == "_external"));
   }
 
   wire::MigrationPhase phase = std::get<0>(GetParam());
@@ -155,18 +155,18 @@ class PhaseTest : public HandoffTest, public testing::WithParamInterface<wire::M
 };
 
 TEST_P(PhaseTest, CancellationLeavesTheVmRunningOnTheSource) {
-  const MigrationId migration_id{hold_migration(vm, GetParam(), kHoldDuration)};
+  const MigrationId migration_id{hold_migration(vm, GetParam(), kPhaseHoldDuration)};
   ASSERT_OK(run(call_with_id("CancelMigration", migration_id)));
 
   const wire::MigrationStatus status = finish_migration(migration_id);
   EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_CANCELLED));
-  EXPECT_LT(status.pause_ns(), kHoldDuration.count());
+  EXPECT_LT(status.pause_ns(), kPhaseHoldDuration.count());
   EXPECT_TRUE(is_served_on(vm, source));
   EXPECT_TRUE(wait_until([&] { return fetch_status(destination).groups().empty(); }, 100ms));
 }
 
 TEST_P(PhaseTest, CrashOfTheIncomingGuestAbortsTheHandoff) {
-  const MigrationId migration_id{hold_migration(vm, GetParam(), kHoldDuration)};
+  const MigrationId migration_id{hold_migration(vm, GetParam(), kPhaseHoldDuration)};
   ASSERT_TRUE(simulation.run_until([&] { return vm.guests.size() == 2; }));
   vm.guests.back()->exit();
 
@@ -176,7 +176,7 @@ TEST_P(PhaseTest, CrashOfTheIncomingGuestAbortsTheHandoff) {
 }
 
 TEST_P(PhaseTest, GuestThatShutsDownIsFlushedAndNotRestarted) {
-  hold_migration(vm, GetParam(), kHoldDuration);
+  hold_migration(vm, GetParam(), kPhaseHoldDuration);
   vm.guests.front()->exit(/*is_guest_shutdown=*/true);
   simulation.run_for(kOutageDuration);
 
@@ -190,7 +190,7 @@ TEST_P(PhaseTest, GuestThatShutsDownIsFlushedAndNotRestarted) {
 }
 
 TEST_P(PhaseTest, GracefulRestartOfTheSourceKeepsTheVmThere) {
-  hold_migration(vm, GetParam(), kHoldDuration);
+  hold_migration(vm, GetParam(), kPhaseHoldDuration);
   stop_gracefully(source);
   source.get_node().restart();
 
@@ -198,7 +198,7 @@ TEST_P(PhaseTest, GracefulRestartOfTheSourceKeepsTheVmThere) {
 }
 
 TEST_P(PhaseTest, GracefulStopOfTheDestinationAbortsTheHandoff) {
-  const MigrationId migration_id{hold_migration(vm, GetParam(), kHoldDuration)};
+  const MigrationId migration_id{hold_migration(vm, GetParam(), kPhaseHoldDuration)};
   stop_gracefully(destination);
 
   const wire::MigrationStatus status = finish_migration(migration_id);
@@ -235,7 +235,7 @@ INSTANTIATE_TEST_SUITE_P(, PhaseTest, kPhases,
                          [](const auto& parameter) { return wire::get_enum_name(parameter.param); });
 
 TEST_F(HandoffTest, DestinationThatLosesStorageAfterPrepareIsNeverAdmitted) {
-  const MigrationId migration_id{hold_migration(vm, wire::MIGRATION_PHASE_ADMIT, kHoldDuration)};
+  const MigrationId migration_id{hold_migration(vm, wire::MIGRATION_PHASE_ADMIT, kPhaseHoldDuration)};
   topology.partition_nodes({&destination.get_node()}, storage.get_nodes());
 
   const wire::MigrationStatus status = finish_migration(migration_id);
@@ -272,8 +272,8 @@ class LoadFailureTest : public HandoffTest {
  protected:
   LoadFailureTest() {
     vm.options.final_memory_duration = 50ms;
-    migration_id = MigrationId(hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration));
-    simulation.run_for(2 * kHoldDuration);
+    migration_id = MigrationId(hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kPhaseHoldDuration));
+    simulation.run_for(2 * kPhaseHoldDuration);
   }
 
   MigrationId migration_id;
@@ -315,7 +315,7 @@ class CommitFailureTest : public HandoffTest, public testing::WithParamInterface
 INSTANTIATE_TEST_SUITE_P(, CommitFailureTest, testing::Bool());
 
 TEST_P(CommitFailureTest, LostCommitAbortsAndItsLateDeliveryResumesNothing) {
-  const MigrationId migration_id{hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration)};
+  const MigrationId migration_id{hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kPhaseHoldDuration)};
   topology.block_link(source.get_node(), destination.get_node());
 
   EXPECT_THAT(finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_ABORTED));
@@ -326,7 +326,7 @@ TEST_P(CommitFailureTest, LostCommitAbortsAndItsLateDeliveryResumesNothing) {
 }
 
 TEST_P(CommitFailureTest, LostCommitReplyIsResolvedAsCompletedByStorage) {
-  const MigrationId migration_id{hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration)};
+  const MigrationId migration_id{hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kPhaseHoldDuration)};
   topology.block_link(destination.get_node(), source.get_node());
 
   EXPECT_THAT(finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
@@ -335,7 +335,7 @@ TEST_P(CommitFailureTest, LostCommitReplyIsResolvedAsCompletedByStorage) {
 }
 
 TEST_P(CommitFailureTest, DestinationThatCannotStoreItsResumedRecordNeverRuns) {
-  const MigrationId migration_id{hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration)};
+  const MigrationId migration_id{hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kPhaseHoldDuration)};
   topology.partition_nodes({&destination.get_node()}, storage.get_nodes());
 
   EXPECT_THAT(finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_ABORTED));
@@ -343,9 +343,9 @@ TEST_P(CommitFailureTest, DestinationThatCannotStoreItsResumedRecordNeverRuns) {
 }
 
 TEST_P(CommitFailureTest, VmSurvivesACrashOfTheSourceAfterCommitArrived) {
-  hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration);
+  hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kPhaseHoldDuration);
   topology.partition_nodes({&destination.get_node()}, storage.get_nodes());
-  simulation.run_for(2 * kHoldDuration);
+  simulation.run_for(2 * kPhaseHoldDuration);
   source.get_node().kill();
   topology.heal_partitions();
   simulation.run_for(kOutageDuration);
@@ -354,7 +354,7 @@ TEST_P(CommitFailureTest, VmSurvivesACrashOfTheSourceAfterCommitArrived) {
 }
 
 TEST_P(CommitFailureTest, VmSurvivesAGracefulRestartOfTheDestinationAfterTheOutcomeWasLost) {
-  const MigrationId migration_id{hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration)};
+  const MigrationId migration_id{hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kPhaseHoldDuration)};
   topology.partition_nodes({&source.get_node()}, controllers.get_nodes());
   ASSERT_TRUE(simulation.run_until([&] { return vm.guests.back()->is_running(); }));
   simulation.run_for(100ms);
@@ -373,7 +373,7 @@ class DestinationCrashTest : public CommitFailureTest {
  protected:
   void expect_restart(wire::MigrationOutcome expected_outcome, const std::function<void()>& before_crash) {
     restarts = VmRestarts::kAllowed;
-    const uint64_t migration_id = hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration);
+    const uint64_t migration_id = hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kPhaseHoldDuration);
     topology.block_link(destination.get_node(), source.get_node());
     ASSERT_TRUE(simulation.run_until([&] { return vm.guests.back()->is_running(); }));
     before_crash();
@@ -401,7 +401,7 @@ TEST_P(DestinationCrashTest, VmRestartsAndALostAnnouncementIsReportedAsAFailure)
 }
 
 TEST_F(HandoffTest, CompletionIsReportedAfterBothTheControllerAndTheSourceRestart) {
-  const MigrationId migration_id{hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration)};
+  const MigrationId migration_id{hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kPhaseHoldDuration)};
   std::ranges::for_each(controllers.get_nodes(), &Node::kill);
   simulation.run_for(1s);
   source.get_node().kill();

@@ -75,7 +75,7 @@ void TestFleet::wait_for_phase(wire::MigrationPhase phase) {
   }
 }
 
-wire::MigrationStatus TestFleet::finish_migration(MigrationId migration_id) {
+wire::MigrationStatus TestFleet::finish_migration(uint64_t migration_id) {
   return get_value(run(wait_for_outcome(migration_id))).status();
 }
 

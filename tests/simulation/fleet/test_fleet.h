@@ -57,7 +57,7 @@ class TestFleet : public Fleet {
   uint64_t hold_migration(const VmOracle& vm, wire::MigrationPhase phase, Duration hold_duration,
                           bool is_external = false);
   void wait_for_phase(wire::MigrationPhase phase);
-  wire::MigrationStatus finish_migration(MigrationId migration_id);
+  wire::MigrationStatus finish_migration(uint64_t migration_id);
   wire::MigrationStatus migrate_to(const VmOracle& vm, const SimulatedHost& host);
   // Whether the VM has a running copy on `host` that flushes and reads all of its data within one second.
   bool is_served_on(const VmOracle& vm, const SimulatedHost& host);

@@ -230,7 +230,7 @@ Task<Result<>> give_up_stray_server(Fleet& fleet, std::string name) {
 // quorum because of an injected reboot.
 Task<std::optional<repair::ReplicaReply>> find_cause_of_recovery(Fleet& fleet, uint64_t log_id,
                                                                  const DataLossServers& data_loss_servers) {
-  const repair::ReplicaCaller caller(fleet.storage.get_admin_pool(), log_id);
+  const repair::ReplicaCaller caller(fleet.storage.get_admin_pool(), LogId(log_id));
   wire::Membership membership;
   for (size_t index = 0; index < fleet.storage.get_server_count(); ++index) {
     const auto probe = co_await caller.call(fleet.storage.get_server(index), wire::kProbe);
