@@ -14,8 +14,6 @@ namespace {
 
 constexpr Duration kDeviceTimeout = 30s;
 constexpr Duration kCursorSaveInterval = 2s;
-// Well below the idle timeout of an export, which the pages of other transfers in the window could outlast.
-constexpr Duration kAdmissionTimeout = 5s;
 
 bool has_newer_version(const engine::ExtentData& page, Sequence sequence) {
   return std::ranges::any_of(page.extents, [&](const auto& extent) { return extent.sequence > sequence; });
@@ -79,6 +77,8 @@ void CatchUpPass::end_exports(TaskScope& scope) {
 Task<Result<bool>> CatchUpPass::copy_pages(wire::TrafficClass traffic_class, uint64_t max_cost) {
   TaskScope scope;
   scope.spawn(save_cursor_periodically());
+  // The pages of other transfers in the window may outlast the idle timeout of an export.
+  scope.spawn(export_.renew_export_periodically());
   const Result<> started = co_await start_chunks(traffic_class, max_cost, scope);
   while (running_chunk_count_ > 0) {
     co_await chunk_ended_.wait();
@@ -169,9 +169,7 @@ Task<Result<>> CatchUpPass::start_chunks(wire::TrafficClass traffic_class, uint6
       scope.spawn([this, traffic_class, range, chunk = std::move(chunk),
                    admitted = std::move(admission)]() mutable -> Task<> {
         if (Result<> copied = co_await copy_chunk(std::move(chunk), admitted.source, traffic_class)) {
-          if (admitted.permit) {
-            admitted.permit->complete();
-          }
+          admitted.permit.complete();
           unfinished_offsets_.erase(range.offset);
         } else if (status_) {
           status_ = std::move(copied);
@@ -256,12 +254,7 @@ Task<CatchUpPass::ChunkAdmission> CatchUpPass::admit_chunk(const Chunk& chunk,
                                  uint64_t cost) -> Task<ChunkAdmission> {
     co_return ChunkAdmission{source, co_await window.acquire(cost)};
   };
-  const auto wait_for_timeout = [](ExportClient& source) -> Task<ChunkAdmission> {
-    co_await sleep_for(kAdmissionTimeout);
-    co_return ChunkAdmission{source, std::nullopt};
-  };
-  Task<ChunkAdmission> first = race_tasks(
-      acquire_permit(export_, get_window(export_, traffic_class), chunk.cost), wait_for_timeout(export_));
+  Task<ChunkAdmission> first = acquire_permit(export_, get_window(export_, traffic_class), chunk.cost);
   if (!is_second_source_usable_ || chunk.data) {
     return first;
   }

@@ -51,8 +51,7 @@ class CatchUpPass {
 
   struct ChunkAdmission {
     ExportClient& source;
-    // Absent if the wait for the window has timed out.
-    std::optional<flow::Window::Permit> permit;
+    flow::Window::Permit permit;
   };
 
   Task<> begin_second_export();

@@ -92,7 +92,7 @@ Task<Result<>> CatchUpService::run_transfer(wire::CatchUpRequest request) {
   transfer.permit = co_await transfer_limits_.at(request.urgency()).acquire();
   uint64_t previous_cost = std::numeric_limits<uint64_t>::max();
   // Of the pass that had previous_cost.
-  bool was_unpaced = false;
+  bool was_in_guest_class = false;
   for (int pass_count = 0; pass_count < kMaxPassCount && previous_cost >= kShortPassCost; ++pass_count) {
     // A saturated source would otherwise fail the passes in the guest class, and a rebuild would start over.
     const bool can_wait = request.urgency() == wire::CATCH_UP_URGENCY_NONE && pass_count > 0;
@@ -109,14 +109,15 @@ Task<Result<>> CatchUpService::run_transfer(wire::CatchUpRequest request) {
       co_await acquire_long_permit(transfer);
       continue;
     }
+    const bool has_shrunk = *cost < previous_cost - previous_cost / 8;
     // The log is written faster than this server can copy, so further passes would only delay other logs.
-    if (was_unpaced && *cost >= previous_cost - previous_cost / 8) {
+    if (was_in_guest_class && !has_shrunk) {
       break;
     }
-    was_unpaced = transfer.traffic_class == wire::TRAFFIC_CLASS_GUEST;
+    was_in_guest_class = transfer.traffic_class == wire::TRAFFIC_CLASS_GUEST;
     // The log is written too fast for the share of this class, so the passes would never converge.
     if (*cost > previous_cost / 2) {
-      transfer.traffic_class = transfer.traffic_class == wire::TRAFFIC_CLASS_REPAIR
+      transfer.traffic_class = has_shrunk && transfer.traffic_class == wire::TRAFFIC_CLASS_REPAIR
                                    ? wire::TRAFFIC_CLASS_WRITEBACK
                                    : wire::TRAFFIC_CLASS_GUEST;
     }

@@ -4,6 +4,12 @@
 #include "storage/messages/record_codec.h"
 
 namespace handoff::storage {
+namespace {
+
+// Well below the idle timeout of ExportService.
+constexpr Duration kRenewalInterval = 5s;
+
+}  // namespace
 
 Task<Result<>> ExportClient::begin_export() {
   wire::BeginExportRequest request;
@@ -12,6 +18,14 @@ Task<Result<>> ExportClient::begin_export() {
       auto reply, co_await context_.call_peer(source_, log_id_, wire::kBeginExport, request, timeout_class_));
   snapshot_ = std::move(reply.message);
   co_return {};
+}
+
+Task<> ExportClient::renew_export_periodically() {
+  while (true) {
+    co_await sleep_for(kRenewalInterval);
+    // No version follows this sequence, so the peer reads nothing.
+    std::ignore = co_await read_page({.after_sequence = Sequence(UINT64_MAX)}, wire::TRAFFIC_CLASS_GUEST);
+  }
 }
 
 Task<> ExportClient::end_export() {

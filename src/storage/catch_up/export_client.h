@@ -26,6 +26,8 @@ class ExportClient {
 
   // Must precede the other methods. Returns kNotFound if the peer has no replica to export.
   Task<Result<>> begin_export();
+  // Keeps the export from expiring, until the task is cancelled.
+  Task<> renew_export_periodically();
   // Releases the peer's snapshot. The task may outlive this object.
   Task<> end_export();
 

@@ -79,7 +79,8 @@ class ReplicaComparison {
   Replica& replica_;
   ComparisonOptions options_;
   flow::Window window_;
-  uint64_t page_size_ = flow::kMinTransferSize;
+  // repair_prefix sets it from window_. The reads of check_prefix are not paced.
+  uint64_t page_size_ = wire::kMaxRecordPayloadSize;
   wire::StorageServer local_server_;
   std::vector<wire::StorageServer> peers_;
   size_t required_peer_count_;

@@ -164,7 +164,7 @@ TEST_F(BusyRebuildTest, LearnerKeepsItsCopyBesideUrgentTransfers) {
 }
 
 // The transfers share one window, which admits one page at a time on such a device.
-TEST_F(BusyRebuildTest, PagesStopWaitingForTheWindowBeforeTheirExportsExpire) {
+TEST_F(BusyRebuildTest, ExportsDoNotExpireWhileTheirPagesWaitForTheWindow) {
   std::vector<wire::LogLayout> logs;
   while (logs.size() < 24) {
     first_host.log = storage.create_log({0, 1, 3});

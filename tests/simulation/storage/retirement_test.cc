@@ -1,6 +1,7 @@
 // The removal of a replica that has the last intact copy of a block or of a write.
 
 #include "base/io/file_util.h"
+#include "protocol/min_epoch.h"
 #include "tests/simulation/storage/copy_verification_test.h"
 
 namespace handoff::storage {
@@ -40,12 +41,15 @@ TEST_F(RetirementTest, ReplicaThatMissedAForcedRecoverySavesItsLaterWrites) {
   const TestWrite lost{last, Epoch(3), 50, {5 * kMiB, kBlockSize}, last.sequence + 1};
   first_host.log.mutable_membership()->set_number(1);
   first_host.replicate_record({0}, lost);
+  log.mutable_membership()->set_number(wire::kMinEpochStride);
   (*log.mutable_recovered_positions())[storage.get_server(0).server_id()] = wire::encode_position(last);
 
   ASSERT_OK(admin.run(repair::retire_replica(pool, log, storage.get_server(0))));
   EXPECT_FALSE(has_former_replica());
   sim::Node& node = storage.get_node(0);
-  const std::string path = fmt::format("/storage/{:016x}/shard-{}/lost-writes-{}-3-3.data", storage.get_server(0).server_id(), log.log_id() % storage.get_server(0).shard_count(), log.log_id());
+  const std::string path =
+      fmt::format("/storage/{:016x}/shard-{}/lost-writes-{}-3-3.data", storage.get_server(0).server_id(),
+                  log.log_id() % storage.get_server(0).shard_count(), log.log_id());
   ASSERT_OK_AND_ASSIGN(const Buffer data, node.run(read_file(node.get_runtime().get_file_system(), path)));
   EXPECT_TRUE(data.as_string_view() == lost.get_data().as_string_view());
 }
