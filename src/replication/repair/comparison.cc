@@ -6,14 +6,15 @@
 namespace handoff::repair {
 namespace {
 
-constexpr Duration kGracePeriod = 250ms;
+constexpr Duration kComparisonGracePeriod = 250ms;
 constexpr Duration kComparisonTimeout = 60s;
 
 }  // namespace
 
 Task<Result<ComparisonReport>> compare_replicas(rpc::ClientPool& pool, wire::LogLayout log) {
   const ReplicaCaller caller(pool, LogId(log.log_id()));
-  CO_ASSIGN_OR_RETURN(ReplicaReplies replies, co_await caller.probe_members(log.membership(), kGracePeriod));
+  CO_ASSIGN_OR_RETURN(ReplicaReplies replies,
+                      co_await caller.probe_members(log.membership(), kComparisonGracePeriod));
   ComparisonReport report{.position = infer_committed_position(log.membership(), replies)};
   // The rotation spreads the work over the servers.
   std::ranges::rotate(replies, replies.begin() + static_cast<ptrdiff_t>(log.log_id() % replies.size()));

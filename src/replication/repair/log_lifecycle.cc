@@ -7,7 +7,7 @@
 namespace handoff::repair {
 namespace {
 
-constexpr Duration kGracePeriod = 100ms;
+constexpr Duration kLifecycleGracePeriod = 100ms;
 
 Task<Result<rpc::Reply<wire::ListLogsResponse>>> list_page(rpc::ClientPool& pool,
                                                            const wire::StorageServer& server, LogId shard_key,
@@ -43,7 +43,7 @@ Task<Result<>> create_log(rpc::ClientPool& pool, wire::LogLayout log) {
     }
     co_return std::move(response);
   };
-  CO_RETURN_IF_ERROR(co_await call_quorum(log.membership(), create_replica, kGracePeriod));
+  CO_RETURN_IF_ERROR(co_await call_quorum(log.membership(), create_replica, kLifecycleGracePeriod));
   co_return {};
 }
 
@@ -75,7 +75,7 @@ Task<Result<Epoch>> delete_log(rpc::ClientPool& pool, wire::LogLayout log) {
   const ReplicaCaller caller(pool, log);
   const auto delete_replica = [&](const auto& server) { return caller.call(server, wire::kDeleteLog); };
   CO_ASSIGN_OR_RETURN(const auto replies,
-                      co_await call_quorum(log.membership(), delete_replica, kGracePeriod));
+                      co_await call_quorum(log.membership(), delete_replica, kLifecycleGracePeriod));
   co_return get_max_promised_epoch(replies);
 }
 
@@ -94,7 +94,7 @@ Task<Result<>> raise_promised_epoch(rpc::ClientPool& pool, wire::LogLayout log, 
     }
     co_return std::move(response);
   };
-  CO_RETURN_IF_ERROR(co_await call_quorum(log.membership(), fence_replica, kGracePeriod));
+  CO_RETURN_IF_ERROR(co_await call_quorum(log.membership(), fence_replica, kLifecycleGracePeriod));
   co_return {};
 }
 

@@ -11,7 +11,7 @@ namespace {
 
 using ServerList = google::protobuf::RepeatedPtrField<wire::StorageServer>;
 
-constexpr Duration kGracePeriod = 100ms;
+constexpr Duration kReplacementGracePeriod = 100ms;
 constexpr Duration kRestartTimeout = 15s;
 constexpr Duration kRetryInterval = 1s;
 
@@ -49,13 +49,13 @@ Task<Result<ReplicaReplies>> distribute_membership(const ReplicaCaller& caller, 
       [&caller, membership, promised_epoch](const auto& server) {
         return caller.set_membership(server, membership, promised_epoch);
       },
-      kGracePeriod);
+      kReplacementGracePeriod);
 }
 
 // A replica that remains is an orphan, which the controller finds with list_logs.
 Task<> try_remove_replica(rpc::ClientPool& pool, wire::StorageServer server, wire::LogLayout log) {
-  const Result<> result =
-      co_await run_with_timeout(retire_replica(pool, log, server), 5 * kGracePeriod, "replica removal");
+  const Result<> result = co_await run_with_timeout(retire_replica(pool, log, server),
+                                                    5 * kReplacementGracePeriod, "replica removal");
   if (!result) {
     log_debug("replica was not removed: log_id={} error={}", log.log_id(), result.error().message);
   }
@@ -64,7 +64,7 @@ Task<> try_remove_replica(rpc::ClientPool& pool, wire::StorageServer server, wir
 // Returns true if `server` answers from another start than start_id, within kRestartTimeout.
 Task<bool> wait_for_restart(const ReplicaCaller& caller, wire::StorageServer server, StartId start_id) {
   for (const TimePoint deadline = get_time() + kRestartTimeout; get_time() < deadline;
-       co_await sleep_for(kGracePeriod)) {
+       co_await sleep_for(kReplacementGracePeriod)) {
     const auto response = co_await caller.call(server, wire::kProbe);
     if (response || !is_transient(response.error())) {
       co_return response && response->stamp().start_id() != start_id;
@@ -83,7 +83,7 @@ Task<Result<>> prepare_learner(rpc::ClientPool& pool, wire::LogLayout log, wire:
   uint64_t copied_bytes = 0;
   TimePoint deadline = TimePoint::min();
   while (true) {
-    const auto sources = co_await caller.probe_members(membership, kGracePeriod);
+    const auto sources = co_await caller.probe_members(membership, kReplacementGracePeriod);
     CO_RETURN_IF_ERROR(check_layout_is_current(log, sources.value_or(ReplicaReplies())));
     Result<> result =
         sources ? co_await caller.catch_up_replica(learner, *sources) : Failure(sources.error());
@@ -114,7 +114,7 @@ Task<bool> may_have_last_copy(rpc::ClientPool& pool, wire::LogLayout log, wire::
   if (!co_await has_copied_data(pool, LogId(log.log_id()), reply)) {
     co_return false;
   }
-  co_return !co_await caller.probe_members(log.membership(), kGracePeriod);
+  co_return !co_await caller.probe_members(log.membership(), kReplacementGracePeriod);
 }
 
 // It skips the members that are absent, because a learner that waited for one could fill its server.
@@ -164,7 +164,7 @@ Task<Result<>> update_next_members(const ReplicaCaller& caller, wire::Membership
     }
   }
   CO_RETURN_IF_ERROR(co_await call_quorum(make_membership(joint.number(), joint.next_members()),
-                                          update_member, kGracePeriod));
+                                          update_member, kReplacementGracePeriod));
   co_return {};
 }
 
@@ -239,8 +239,8 @@ Task<Result<wire::Membership>> replace_member(rpc::ClientPool& pool, wire::LogLa
   // A joint membership that cannot end would make every election wait for the learner too.
   const ReplicaCaller caller(pool, log);
   const auto probe_member = [&](const auto& server) { return caller.call(server, wire::kProbe); };
-  CO_RETURN_IF_ERROR(
-      co_await call_trusted_quorum(log, log.membership(), probe_member, kGracePeriod, read_evidence));
+  CO_RETURN_IF_ERROR(co_await call_trusted_quorum(log, log.membership(), probe_member,
+                                                  kReplacementGracePeriod, read_evidence));
   CO_RETURN_IF_ERROR(co_await store_membership(joint));
   *log.mutable_membership() = joint;
   CO_ASSIGN_OR_RETURN(wire::Membership successor,
@@ -268,7 +268,7 @@ Task<Result<wire::Membership>> finish_replacement(rpc::ClientPool& pool, wire::L
     // The quorum may need a member that missed the creation of the log.
     std::ignore = co_await call_quorum(
         make_membership(joint.number(), joint.members()),
-        [&](const auto& server) { return caller.create_replica(server, joint); }, kGracePeriod);
+        [&](const auto& server) { return caller.create_replica(server, joint); }, kReplacementGracePeriod);
     distributed = co_await distribute_membership(caller, joint.members(), joint);
   }
   CO_RETURN_IF_ERROR(distributed);
@@ -277,7 +277,7 @@ Task<Result<wire::Membership>> finish_replacement(rpc::ClientPool& pool, wire::L
   const auto set_joint = [&](const auto& server) { return caller.set_membership(server, joint); };
   CO_ASSIGN_OR_RETURN(const auto old_replies,
                       co_await call_trusted_quorum(log, make_membership(joint.number(), joint.members()),
-                                                   set_joint, kGracePeriod, read_evidence));
+                                                   set_joint, kReplacementGracePeriod, read_evidence));
 
   // A rollback needs no copy: every quorum of the joint membership includes a majority of the old members.
   const Result<> updated = co_await update_next_members(caller, joint, old_replies);

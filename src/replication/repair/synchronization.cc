@@ -7,7 +7,7 @@ namespace handoff::repair {
 namespace {
 
 // Also the time that a replica gets to receive the records that are in flight, before it counts as lagging.
-constexpr Duration kGracePeriod = 250ms;
+constexpr Duration kLagGracePeriod = 250ms;
 
 // Returns whether the replica had to catch up. Sets `reply` to its latest response.
 Task<Result<bool>> synchronize_replica(const ReplicaCaller& caller, const wire::Membership& membership,
@@ -27,7 +27,7 @@ Task<Result<bool>> synchronize_replica(const ReplicaCaller& caller, const wire::
   }
   const wire::Position target = get_most_advanced_position(replies);
   if (reply.is_ok() && reply.get_last_position() < target) {
-    co_await sleep_for(kGracePeriod);
+    co_await sleep_for(kLagGracePeriod);
     reply.response = co_await caller.call(reply.server, wire::kProbe);
   }
   CO_RETURN_IF_ERROR(check_response(reply.server, reply.response));
@@ -59,8 +59,9 @@ Task<Result<SynchronizationReport>> synchronize_log(rpc::ClientPool& pool, wire:
   const ReplicaCaller caller(pool, log);
   // A log that was created on two members may have lost one of them before the third has a replica.
   const auto probe_member = [&](const auto& server) { return caller.call(server, wire::kProbe); };
-  CO_ASSIGN_OR_RETURN(const auto replies, co_await call_quorum(log.membership(), probe_member, kGracePeriod,
-                                                               &ReplicaReply::is_ok_or_missing));
+  CO_ASSIGN_OR_RETURN(
+      const auto replies,
+      co_await call_quorum(log.membership(), probe_member, kLagGracePeriod, &ReplicaReply::is_ok_or_missing));
   CO_RETURN_IF_ERROR(check_layout_is_current(log, replies));
   std::vector<Task<Result<bool>>> synchronizations;
   ReplicaReplies latest_replies = replies;

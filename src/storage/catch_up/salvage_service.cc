@@ -12,7 +12,7 @@ namespace handoff::storage {
 namespace {
 
 // A request starts no page or extent after this time.
-constexpr Duration kMaxRequestDuration = 1s;
+constexpr Duration kMaxSalvageRequestDuration = 1s;
 
 // Returns the parts of `page` that are intact, have the sequence of `lost`, and satisfy is_selected.
 engine::ExtentData select_version(const engine::ExtentData& page, const engine::VersionedExtent& lost,
@@ -206,7 +206,7 @@ Task<Result<wire::SalvageResponse>> SalvageService::handle_salvage(const wire::S
   Result<> result;
   uint64_t offset = request.offset();
   const uint64_t end_offset = has_range ? offset + request.length() : kMaxDiskSize;
-  const TimePoint deadline = get_time() + kMaxRequestDuration;
+  const TimePoint deadline = get_time() + kMaxSalvageRequestDuration;
   do {
     const engine::PageQuery query{.range = make_range(offset, end_offset),
                                   .max_data_size = has_range ? wire::kMaxRecordPayloadSize : 0};

@@ -7,7 +7,7 @@ namespace handoff::storage {
 namespace {
 
 // Beyond this count, a new range extends the nearest entry of its log.
-constexpr Threshold kMaxEntryCount{4096, 2};
+constexpr Threshold kMaxDamagedRangeCount{4096, 2};
 // Closer ranges share an entry, because one repair of both costs less than two.
 constexpr uint64_t kMinGapSize = 64 * kKiB;
 
@@ -26,7 +26,7 @@ void DamagedRanges::add_range(LogId log_id, ByteRange range) {
     if (nearest != offsets_.begin() && get_gap_size(std::prev(nearest)) < get_gap_size(nearest)) {
       --nearest;
     }
-    if (get_gap_size(nearest) >= (offsets_.size() < kMaxEntryCount ? kMinGapSize : UINT64_MAX)) {
+    if (get_gap_size(nearest) >= (offsets_.size() < kMaxDamagedRangeCount ? kMinGapSize : UINT64_MAX)) {
       break;
     }
     const bool is_distant = get_gap_size(nearest) >= kMinGapSize;

@@ -11,15 +11,15 @@
 namespace handoff::storage {
 namespace {
 
-constexpr TestWrite kFirstWrite{.seed = 1};
-constexpr TestWrite kLostWrite{.previous = {Epoch(3), Sequence(1)}, .seed = 2};
+constexpr TestWrite kRetainedWrite{.seed = 1};
+constexpr TestWrite kRolledBackWrite{.previous = {Epoch(3), Sequence(1)}, .seed = 2};
 
 class QuarantineTest : public StorageTest {
  protected:
   QuarantineTest() : StorageTest({.controller_addresses = {"controller:7000"}}) {
-    first_host.replicate_record({0, 1, 2}, kFirstWrite);
+    first_host.replicate_record({0, 1, 2}, kRetainedWrite);
     snapshot = node.get_disk().take_snapshot();
-    first_host.replicate_record({0, 1}, kLostWrite);
+    first_host.replicate_record({0, 1}, kRolledBackWrite);
   }
   ~QuarantineTest() override { controller.kill(); }
 
@@ -103,7 +103,7 @@ class QuarantineTest : public StorageTest {
     EXPECT_EQ(second_host.fence_replica(0, Epoch(99)).status(), wire::LOG_STATUS_QUARANTINED);
     EXPECT_EQ(second_host.append_record(0, {.previous = {Epoch(3), Sequence(1)}}),
               wire::LOG_STATUS_QUARANTINED);
-    EXPECT_FALSE(second_host.check_data(0, kFirstWrite));
+    EXPECT_FALSE(second_host.check_data(0, kRetainedWrite));
   }
 
   Result<> reinstate_replicas() {
@@ -120,7 +120,7 @@ class QuarantineTest : public StorageTest {
   void expect_recovered_replica() {
     ASSERT_TRUE(wait_for_status(wire::LOG_STATUS_OK));
     EXPECT_EQ(get_state(0).trust(), wire::REPLICA_TRUST_CONFIRMED);
-    EXPECT_TRUE(second_host.check_data(0, kLostWrite));
+    EXPECT_TRUE(second_host.check_data(0, kRolledBackWrite));
   }
 
   // Advances the counter of the log's shard beyond its value before the rollback.
@@ -309,7 +309,7 @@ TEST_F(QuarantineTest, PeersDetectRollbackAfterPowerLossOnAllServers) {
   for (sim::Node* server : storage.get_nodes()) {
     server->cut_power();
   }
-  // Servers 0 and 2 would be a quorum without kLostWrite.
+  // Servers 0 and 2 would be a quorum without kRolledBackWrite.
   storage.get_node(2).restart();
   roll_back_server();
   expect_quarantine();
@@ -324,7 +324,7 @@ TEST_F(QuarantineTest, QuorumServesAfterPowerLossOnAllServersWithoutController) 
   simulation.run_for(1min);
   restart_server(2);
   simulation.run_for(1s);
-  EXPECT_TRUE(second_host.check_data(0, kLostWrite));
+  EXPECT_TRUE(second_host.check_data(0, kRolledBackWrite));
 }
 
 TEST_F(QuarantineTest, CorruptWitnessFileQuarantinesNoServer) {
@@ -347,7 +347,7 @@ TEST_F(QuarantineTest, CorruptWitnessFileQuarantinesNoServer) {
 
 TEST_F(QuarantineTest, PowerLossIsNotMistakenForRollback) {
   start_controller();
-  wire::Position previous = kLostWrite.get_position();
+  wire::Position previous = kRolledBackWrite.get_position();
   for (int round = 0; round < 10; ++round) {
     previous = write_records({0}, 1, previous).get_position();
     simulation.run_for(round * 400ms);

@@ -25,11 +25,13 @@ class OverlappingBatchesTest : public EngineFixture {
   void write_acknowledged_overlapping_records() {
     simulation.run_for(10s);
     disk.get_options().sync_latency = 5ms;
-    ASSERT_OK(engine->append_record(kLogId, make_next_record(*engine, kLogId, {{0, kBlockSize}}, 1), wire::TRAFFIC_CLASS_SWITCHOVER));
+    ASSERT_OK(engine->append_record(kLogId, make_next_record(*engine, kLogId, {{0, kBlockSize}}, 1),
+                                    wire::TRAFFIC_CLASS_SWITCHOVER));
     engine->set_attributes(kLogId, "first");
     std::ignore = engine->wait_until_durable(kLogId, wire::TRAFFIC_CLASS_SWITCHOVER);
     simulation.run_for(100us);
-    ASSERT_OK(engine->append_record(kOtherLogId, make_next_record(*engine, kOtherLogId, {{0, kBlockSize}}, 2), wire::TRAFFIC_CLASS_GUEST));
+    ASSERT_OK(engine->append_record(kOtherLogId, make_next_record(*engine, kOtherLogId, {{0, kBlockSize}}, 2),
+                                    wire::TRAFFIC_CLASS_GUEST));
     ASSERT_OK(wait_until_durable(kOtherLogId));
     cut_power();
   }
@@ -108,11 +110,14 @@ TEST_F(OverlappingBatchesTest, ReportsTheAcknowledgedSuccessorOfACorruptOperatio
 TEST_F(OverlappingBatchesTest, RaisedBacklogSharesItsClassWithOtherLogs) {
   disk.get_options().bytes_per_second = 4 * kMiB;
   for (uint64_t index = 0; index < 32; ++index) {
-    ASSERT_OK(engine->append_record(kOtherLogId, make_next_record(*engine, kOtherLogId, {{index * kMiB, 128 * kKiB}}), wire::TRAFFIC_CLASS_WRITEBACK));
+    ASSERT_OK(engine->append_record(kOtherLogId,
+                                    make_next_record(*engine, kOtherLogId, {{index * kMiB, 128 * kKiB}}),
+                                    wire::TRAFFIC_CLASS_WRITEBACK));
   }
   // The call raises the class.
   std::ignore = engine->wait_until_durable(kOtherLogId, wire::TRAFFIC_CLASS_GUEST);
-  ASSERT_OK(engine->append_record(kLogId, make_next_record(*engine, kLogId, {{0, kBlockSize}}), wire::TRAFFIC_CLASS_GUEST));
+  ASSERT_OK(engine->append_record(kLogId, make_next_record(*engine, kLogId, {{0, kBlockSize}}),
+                                  wire::TRAFFIC_CLASS_GUEST));
   ASSERT_OK(node.run(engine->wait_until_durable(kLogId, wire::TRAFFIC_CLASS_GUEST)));
   EXPECT_LT(engine->find_durable_log(kOtherLogId)->tail.size(), 8);
 }

@@ -8,11 +8,11 @@
 namespace handoff::engine {
 namespace {
 
-constexpr uint64_t kCapacity = 64 * kMiB;
-constexpr uint64_t kWriteSize = 60 * kKiB;
+constexpr uint64_t kSharedCapacity = 64 * kMiB;
+constexpr uint64_t kSharedWriteSize = 60 * kKiB;
 
 constexpr uint64_t count_writes(double capacity_fraction) {
-  return static_cast<uint64_t>(capacity_fraction * kCapacity / kWriteSize);
+  return static_cast<uint64_t>(capacity_fraction * kSharedCapacity / kSharedWriteSize);
 }
 
 // Two engines on one device. The parameter selects the limit: the file system's size if true, otherwise
@@ -21,7 +21,7 @@ class SharedSpaceTest : public EngineFixture, public testing::WithParamInterface
  protected:
   SharedSpaceTest() {
     options.max_segment_size = 256 * kKiB;
-    (GetParam() ? disk.get_options().capacity_bytes : options.capacity_bytes) = kCapacity;
+    (GetParam() ? disk.get_options().capacity_bytes : options.capacity_bytes) = kSharedCapacity;
   }
 
   void SetUp() override {
@@ -37,7 +37,8 @@ class SharedSpaceTest : public EngineFixture, public testing::WithParamInterface
     for (uint64_t count = 0; count < range_count + overwrite_count; ++count) {
       const uint64_t index = count < range_count ? count : random() % range_count;
       const TimePoint start_time = get_time();
-      CO_RETURN_IF_ERROR(co_await commit_extent(target, kLogId, {{index * kWriteSize, kWriteSize}}, index));
+      CO_RETURN_IF_ERROR(
+          co_await commit_extent(target, kLogId, {{index * kSharedWriteSize, kSharedWriteSize}}, index));
       longest_write_duration = std::max(longest_write_duration, get_time() - start_time);
       if (target.is_full()) {
         co_return make_error(ErrorCode::kNoSpace, "the engine is full: write_count={}", count);
@@ -55,7 +56,7 @@ TEST_P(SharedSpaceTest, OneEngineCanUseTheWholeDeviceAndNoMore) {
   ASSERT_OK(node.run(write_ranges(*engine, count_writes(0.8))));
   EXPECT_ERROR(node.run(write_ranges(*other_engine, count_writes(0.2))), ErrorCode::kNoSpace);
   EXPECT_TRUE(engine->is_full());
-  EXPECT_LT(engine->get_statistics().used_bytes + other_engine->get_statistics().used_bytes, kCapacity);
+  EXPECT_LT(engine->get_statistics().used_bytes + other_engine->get_statistics().used_bytes, kSharedCapacity);
 
   engine->drop_data(kLogId);
   simulation.run_for(1s);
@@ -65,10 +66,10 @@ TEST_P(SharedSpaceTest, OneEngineCanUseTheWholeDeviceAndNoMore) {
 TEST_P(SharedSpaceTest, IdleEngineCollectsItsGarbageForAnother) {
   ASSERT_OK(node.run(write_ranges(*engine, count_writes(0.4), count_writes(0.35))));
   simulation.run_for(1min);
-  ASSERT_GT(engine->get_statistics().used_bytes, 0.6 * kCapacity);
+  ASSERT_GT(engine->get_statistics().used_bytes, 0.6 * kSharedCapacity);
   EXPECT_OK(node.run(write_ranges(*other_engine, count_writes(0.35))));
   for (uint64_t index = 0; index < count_writes(0.4); ++index) {
-    ASSERT_TRUE(has_data({index * kWriteSize, kWriteSize}, index));
+    ASSERT_TRUE(has_data({index * kSharedWriteSize, kSharedWriteSize}, index));
   }
 }
 

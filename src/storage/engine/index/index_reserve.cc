@@ -5,12 +5,12 @@
 namespace handoff::engine {
 namespace {
 
-constexpr Duration kPollInterval = 250ms;
+constexpr Duration kReservePollInterval = 250ms;
 
 Task<> release_reserve_when_full(FileSystem& file_system, std::string data_directory) {
   Result<SpaceUsage> usage;
   do {
-    co_await sleep_for(kPollInterval);
+    co_await sleep_for(kReservePollInterval);
     usage = co_await file_system.get_space_usage(data_directory);
   } while (!usage || usage->available_bytes >= kMiB);
   // The reserve may have been released before.

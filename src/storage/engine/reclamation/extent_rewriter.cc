@@ -8,7 +8,7 @@ namespace handoff::engine {
 namespace {
 
 // The event loop updates the index for a page at once, in about 1 us for each extent.
-constexpr Threshold kMaxPageExtentCount{256, 4};
+constexpr Threshold kMaxRewrittenExtentCount{256, 4};
 
 // Returns the number of leading extents that are read together, so that neighbors share device requests.
 size_t count_extents_to_read(std::span<const StoredExtent> extents) {
@@ -41,7 +41,7 @@ Task<Result<>> ExtentRewriter::rewrite_extents(LogKey owner, IndexView view, Map
         page.payload.push_back(results[index]->slice(offset - extent.range.offset, part.length));
         page.size += part.length;
         offset = part.end();
-        if (page.size == page_size || page.originals.size() == kMaxPageExtentCount) {
+        if (page.size == page_size || page.originals.size() == kMaxRewrittenExtentCount) {
           CO_RETURN_IF_ERROR(co_await submit_page(owner, view, map_id, std::exchange(page, {})));
         }
       }
@@ -117,7 +117,7 @@ Task<Result<>> ExtentRewriter::submit_copy(LogKey owner, std::span<const Version
   copied_bytes_ += size;
   unawaited_bytes_ += size;
   unawaited_count_ += extents.size();
-  if (unawaited_bytes_ >= get_page_size() || unawaited_count_ >= kMaxPageExtentCount) {
+  if (unawaited_bytes_ >= get_page_size() || unawaited_count_ >= kMaxRewrittenExtentCount) {
     unawaited_bytes_ = 0;
     unawaited_count_ = 0;
     if (auto page = std::exchange(previous_page_, wait_until_durable())) {

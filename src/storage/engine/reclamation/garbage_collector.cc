@@ -14,7 +14,7 @@ constexpr double kMaxLiveFraction = 0.5;
 constexpr double kMaxLiveFractionForHeadroom = 0.8;
 constexpr double kMaxLiveFractionOnLowSpace = 0.9;
 constexpr size_t kMaxVictimCount = 16;
-constexpr Duration kRetryInterval = 10s;
+constexpr Duration kCollectionRetryInterval = 10s;
 constexpr Duration kMaxUselessPassInterval = 1min;
 
 }  // namespace
@@ -90,7 +90,7 @@ Task<Result<bool>> GarbageCollector::run_pass() {
   for (const Victim& victim : pass_->victims) {
     if (engine_.segments.find_segment(victim.segment_id) != nullptr) {
       Retry& retry = retries_[victim.segment_id];
-      retry.time = get_time() + kRetryInterval;
+      retry.time = get_time() + kCollectionRetryInterval;
       was_useful |= ++retry.failure_count == 1;
     }
   }
