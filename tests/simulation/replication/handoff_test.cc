@@ -83,6 +83,9 @@ TEST_F(OwnershipHandoffTest, SourceInDoubtWaitsForTheLeaseOfAPreparedDestination
   simulation.get_topology().isolate_node(second_host.node);
 
   EXPECT_GT(measure_time([&] { EXPECT_EQ(resolve_in_doubt(3100ms), InDoubtOutcome::kReacquired); }), 2900ms);
+  simulation.get_topology().heal_partitions();
+  EXPECT_FALSE(
+      second_host.run(second_host.two_step_destination->commit_record(wire::OWNERSHIP_STATE_RESUMED), 5s));
   EXPECT_OK(first_host.write_block(0, 2));
 }
 

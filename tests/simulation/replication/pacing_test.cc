@@ -32,10 +32,9 @@ class SlowReplicaTest : public testing::TestWithParam<uint64_t>, protected Repli
     for (Host& host : hosts_) {
       host.node.spawn([&](Runtime&) { return write_back(host.group->get_disk(0)); });
     }
-    // The slow server needs 8 s. A host waits 2 s for each of its grants, and some seeds give it a late one.
-    const Duration timeout = GetParam() == 1 ? 3s : 4s;
+    // The slow server needs 8 s.
     ASSERT_TRUE(
-        simulation.run_until([&] { return committed_block_count_ == kHostCount * kBlocksPerHost; }, timeout));
+        simulation.run_until([&] { return committed_block_count_ == kHostCount * kBlocksPerHost; }, 3s));
   }
 
   // Returns the longest of the bystander's writes, one of which follows each action.
