@@ -135,10 +135,7 @@ class VirtualMachine {
   virtual bool can_repeat_requests() const { return false; }
   // For a hypervisor that sends only a part of the guest's queue to the host. It has no timeout.
   virtual Task<RequestQueue> query_request_queue() { co_return RequestQueue(); }
-  // Whether memory remains to be sent once the guest has stopped.
-  virtual bool has_final_memory() const { return false; }
-  // Called if has_final_memory(). Runs during Release and Acquire, and returns when the destination has all
-  // guest memory.
+  // Runs during Release, and returns when the destination has all guest memory.
   virtual Task<Result<>> send_final_memory() { co_return {}; }
 
   // Returns when the guest is ready to run. It must not run before resume.

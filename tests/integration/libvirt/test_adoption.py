@@ -12,8 +12,8 @@ from xml.etree import ElementTree
 import pytest
 
 from harness.cluster import is_process_stopped
-from harness.domain import (UEFI_FIRMWARE, DomainGuest, format_handoff_disk, restart_host_beside_libvirtd,
-                            start_libvirt_cluster)
+from harness.domain import (UEFI_FIRMWARE, DomainGuest, create_file_disk, format_handoff_disk,
+                            restart_host_beside_libvirtd, start_libvirt_cluster)
 from harness.etcd_backup import EtcdBackup
 from harness.polling import wait_until
 from harness.qemu import QemuGuest, get_guest_directory
@@ -193,6 +193,25 @@ def test_a_released_domain_outlives_the_cluster(cluster, tmp_path):
     assert not cluster.run_json("host", "show", "host-0")["is_safe_to_reboot"]
     cluster.stop("--timeout", 0)
     guest.wait_for_progress()
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL], ids=["graceful", "crash"])
+def test_a_domain_that_the_host_booted_survives_its_restarts_without_a_disk(cluster, tmp_path, signal_number):
+    """The domain's arguments name a PID file in the host's directory, even after the release."""
+    guest = DomainGuest(cluster, tmp_path, create_file_disk(tmp_path / "root.qcow2", "vda"))
+    guest.adopt()
+    cluster.run_json("vm", "start", "linux", "--host", "host-0")
+    guest.wait_for_boot()
+    cluster.kill_nodes("host-0", signal_number=signal_number)
+    cluster.start()
+    guest.assert_runs_only_on("host-0")
+
+    cluster.wait_for_success("vm", "release", "linux")
+    for _ in range(2):
+        cluster.kill_nodes("host-0", signal_number=signal_number)
+        cluster.start()
+        assert guest.list_process_hosts() == ["host-0"]
+        guest.wait_for_progress()
 
 
 def test_a_transient_domain_restarts_after_a_crash_but_not_after_virsh_destroy(cluster, tmp_path):

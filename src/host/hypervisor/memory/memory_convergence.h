@@ -27,7 +27,7 @@ struct MemorySample {
 // Returns for how long a throttled vCPU stops after each time slice of 10 ms.
 Duration get_throttle_duration(uint64_t throttle_percentage);
 
-// Decides what a memory copy needs in order to end, and when to give up. A guest whose passes do not shrink
+// Decides what a memory copy needs in order to end, and when to refuse it. A guest whose passes do not shrink
 // gets the link to itself, then a longer final pass, and then a throttle. So it has about the shortest pause
 // that its dirty rate allows.
 class MemoryConvergence {

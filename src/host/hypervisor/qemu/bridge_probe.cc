@@ -13,7 +13,7 @@ namespace {
 constexpr Duration kFirstPassTimeout = 1s;
 constexpr Duration kPassInterval = 250ms;
 // A success is not repeated without a cause, because the kernel logs each new port.
-constexpr Duration kRetryInterval = 30s;
+constexpr Duration kHelperRetryInterval = 30s;
 // The controller refuses a host whose record exceeds 16 KiB.
 constexpr size_t kMaxListSize = 6 * kKiB;
 constexpr char kAccessListPath[] = "/etc/qemu/bridge.conf";
@@ -96,7 +96,7 @@ Task<> BridgeProbe::probe_changed_bridges() {
     for (const auto& [index, name] : names) {
       const auto previous = outcomes_.find(index);
       if (are_outdated || previous == outcomes_.end() ||
-          (!previous->second.joined_index && get_time() >= previous->second.time + kRetryInterval)) {
+          (!previous->second.joined_index && get_time() >= previous->second.time + kHelperRetryInterval)) {
         Result<int> joined_index = co_await probe_bridge(name);
         const std::scoped_lock lock(mutex_);
         outcomes_[index] = {std::move(joined_index), get_time()};

@@ -7,7 +7,7 @@ namespace {
 
 // QEMU's longest interval between attempts, and a margin.
 constexpr Duration kMaxReconnectDelay = 17s;
-constexpr Duration kPollInterval = 10ms;
+constexpr Duration kQueuePollInterval = 10ms;
 
 // Returns once each queue of each disk has had no request in flight, at any time.
 Task<Result<>> wait_for_earlier_requests(QmpClient& monitor) {
@@ -26,7 +26,7 @@ Task<Result<>> wait_for_earlier_requests(QmpClient& monitor) {
       if (get_integer(queue, "/inuse") == 0) {
         ++index;
       } else {
-        co_await sleep_for(kPollInterval);
+        co_await sleep_for(kQueuePollInterval);
       }
     }
   }

@@ -18,7 +18,7 @@ namespace {
 
 constexpr Duration kGreetingTimeout = 10s;
 // A stopping daemon waits this long for a QEMU that does not answer.
-constexpr Duration kStartTimeout = 2s;
+constexpr Duration kRecordingStartTimeout = 2s;
 // A guest can cause any number of events, and the latest decide its state.
 constexpr std::streamoff kMaxReadSize = 256 * kKiB;
 // QEMU then holds both ends of the connection, which therefore outlives this process.
@@ -103,7 +103,8 @@ Result<> start_event_recording(const InstanceDirectory& directory) {
   ASSIGN_OR_RETURN(const uring::SharedDescriptor connection, connect_to_event_monitor(directory));
   RETURN_IF_ERROR(uring::send_descriptor(*connection, std::as_bytes(std::span(kStartCommands)),
                                          connection->get(), "QEMU"));
-  const auto refuse_output = [connection, deadline = std::chrono::steady_clock::now() + kStartTimeout] {
+  const auto refuse_output = [connection,
+                              deadline = std::chrono::steady_clock::now() + kRecordingStartTimeout] {
     return refuse_further_output(*connection, deadline);
   };
   // An event loop does not stop before its blocking functions have returned.

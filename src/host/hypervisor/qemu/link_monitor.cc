@@ -10,7 +10,7 @@ namespace {
 
 // One change causes several notifications.
 constexpr Duration kMinRefreshInterval = 5ms;
-constexpr Duration kRetryInterval = 1s;
+constexpr Duration kLinkRetryInterval = 1s;
 
 // An overflow of the socket's queue loses nothing, because only the next table counts.
 void discard_notifications(const uring::Descriptor& subscription) {
@@ -48,7 +48,8 @@ Task<> LinkMonitor::follow_changes(uring::SharedDescriptor subscription) const {
   while (true) {
     co_await uring::EventLoop::get_current().get_ring().wait_until_readable(subscription);
     discard_notifications(*subscription);
-    for (Result<> refreshed; !(refreshed = co_await refresh_table()); co_await sleep_for(kRetryInterval)) {
+    for (Result<> refreshed; !(refreshed = co_await refresh_table());
+         co_await sleep_for(kLinkRetryInterval)) {
       log_warning("cannot check the guests' networks: error={}", refreshed.error().message);
     }
     co_await sleep_for(kMinRefreshInterval);

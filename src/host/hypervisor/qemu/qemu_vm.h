@@ -30,7 +30,6 @@ class QemuVm : public hypervisor::VirtualMachine {
   Task<Result<std::string>> stop_for_switchover(Future<TimePoint> stop_time) override;
   bool can_repeat_requests() const override { return true; }
   Task<hypervisor::RequestQueue> query_request_queue() override { return queue_probe_.query_queue(); }
-  bool has_final_memory() const override { return true; }
   Task<Result<>> send_final_memory() override;
   Task<Result<>> load_state(std::string state) override;
   Task<Result<>> check_responsive() override;

@@ -28,7 +28,7 @@ bool has_migration_ended(const std::string& status) {
 
 Failure make_resume_error() {
   return make_error(ErrorCode::kCancelled,
-                    "libvirt or QEMU has given up the migration, and resumes the guest");
+                    "libvirt or QEMU has ended the migration, and resumes the guest");
 }
 
 }  // namespace

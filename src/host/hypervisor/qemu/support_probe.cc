@@ -17,10 +17,10 @@
 namespace handoff::qemu {
 namespace {
 
-constexpr Duration kRetryInterval = 10s;
+constexpr Duration kProbeRetryInterval = 10s;
 constexpr Duration kPendingPollInterval = 10ms;
 // From the end of the monitor connection to the exit of the process.
-constexpr Duration kExitTimeout = 2s;
+constexpr Duration kProbeExitTimeout = 2s;
 
 // Never 0. The keys of a JSON object are sorted.
 uint64_t compute_feature_digest(const Json& expansion) {
@@ -97,7 +97,7 @@ Task<wire::QemuSupport> SupportProbe::wait_for_support() const {
 }
 
 Task<> SupportProbe::probe_until_usable() {
-  for (std::string logged_error;; co_await sleep_for(kRetryInterval)) {
+  for (std::string logged_error;; co_await sleep_for(kProbeRetryInterval)) {
     wire::QemuSupport support;
     *support.mutable_default_machine() = get_support().default_machine();
     bool has_failed = false;
@@ -150,7 +150,7 @@ Task<Result<>> SupportProbe::run_probe_process(InstanceDirectory directory, wire
       co_await connect_to_monitor(directory.get_monitor_path(), describe_exit(*process, directory)));
   QmpClient monitor(std::move(socket), [](const Json& /*event*/) {});
   const Result<> result = co_await query_support(monitor, support, accelerator);
-  if (!result && co_await run_with_timeout(process->wait_for_exit(), kExitTimeout, "the exit of QEMU")) {
+  if (!result && co_await run_with_timeout(process->wait_for_exit(), kProbeExitTimeout, "the exit of QEMU")) {
     co_return make_error(ErrorCode::kFailedPrecondition, "{}", co_await describe_exit(*process, directory));
   }
   co_return result;

@@ -93,7 +93,6 @@ class WorkloadVm final : public VirtualMachine {
     co_return response.state().SerializeAsString();
   }
 
-  bool has_final_memory() const override { return precopy_options_.has_value(); }
 
   Task<Result<>> load_state(std::string state) override {
     wire::GuestRequest request;

@@ -301,7 +301,7 @@ Task<Result<>> DomainVm::reconnect_and_continue() {
   co_return reconnection;
 }
 
-// QEMU closes a qcow2 image for good if a request fails while it reactivates that after an abort.
+// QEMU closes a qcow2 image permanently if a request fails while it reactivates that after an abort.
 bool DomainVm::can_interrupt_requests() const {
   return std::ranges::none_of(handoff_disks_, &DomainDisk::is_qcow2);
 }

@@ -129,7 +129,7 @@ class MonitorTunnel final : public Stream {
   }
 
   // libvirt has negotiated the capabilities, and assigns its own IDs. A failure of libvirt is never returned,
-  // because the caller would take it for one of QEMU, and give up a guest that still runs.
+  // because the caller would attribute it to QEMU, and kill a guest that still runs.
   Task<Result<>> execute_command(Json command) {
     const Json id = command["id"];
     command.erase("id");

@@ -6,7 +6,7 @@ namespace handoff::qemu {
 namespace {
 
 constexpr Duration kProgressInterval = 100ms;
-constexpr Duration kMeasurementInterval = 1s;
+constexpr Duration kCopyMeasurementInterval = 1s;
 // QEMU's lowest value. It stops a vCPU for 0.1 ms at a time.
 constexpr uint64_t kIdleThrottlePercentage = 1;
 constexpr Duration kMaxEventAge = 1min;
@@ -92,7 +92,7 @@ MemoryTransfer::MemoryTransfer(QmpClient& monitor, MemoryMeter& meter, std::uniq
       listener_(std::move(listener)),
       options_(std::move(options)),
       is_single_pass_(is_single_pass) {
-  measurements_.spawn(meter_.measure_periodically(kMeasurementInterval));
+  measurements_.spawn(meter_.measure_periodically(kCopyMeasurementInterval));
 }
 
 Task<Result<>> MemoryTransfer::copy_memory(Future<TimePoint> stop_time, Duration freeze_timeout) {

@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kMinPollInterval = 2ms;
 constexpr Duration kMaxPollInterval = 10ms;
 constexpr int kPollIntervalDivisor = 4;
-constexpr Duration kResponseTimeout = 2s;
+constexpr Duration kGuestResponseTimeout = 2s;
 // Of a device with one pair of data queues.
 constexpr int kTransmitQueueIndex = 1;
 constexpr int kControlQueueIndex = 2;
@@ -47,7 +47,7 @@ void ResponseProbe::start() {
   if (!initial_counts_.empty()) {
     tasks_.spawn([this, result = delay_.emplace()]() -> Task<> {
       Duration delay{};
-      std::ignore = co_await run_with_timeout(measure_delay(delay), kResponseTimeout, "the response");
+      std::ignore = co_await run_with_timeout(measure_delay(delay), kGuestResponseTimeout, "the response");
       result.set_value(delay);
     });
   }

@@ -1,13 +1,13 @@
 #include "host/hypervisor/qemu/transfer/resume_gate.h"
 
 #include "base/common/guards.h"
+#include "host/hypervisor/qemu/command_line.h"
 #include "host/hypervisor/qemu/transfer/directory_listener.h"
 
 namespace handoff::qemu {
 namespace {
 
 constexpr const char* kNodeName = "handoff-gate";
-constexpr std::chrono::seconds kReconnectDelay = std::chrono::days(365);
 // One cluster for the header, and one for the refcount table.
 constexpr uint64_t kImageSize = 2 * kSectorSize;
 
