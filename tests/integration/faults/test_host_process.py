@@ -42,15 +42,6 @@ def assert_guest_survives(cluster, process):
     assert cluster.run_json("vm", "show", "idle")["restart_count"] == 0
 
 
-def read_host_arguments(cluster):
-    return Path(f"/proc/{cluster.get_nodes()['host-0']['pid']}/cmdline").read_text().split("\0")[:-1]
-
-
-def find_socket_directory(cluster):
-    options = dict(argument.partition("=")[::2] for argument in read_host_arguments(cluster))
-    return Path(options["--socket-dir"])
-
-
 def run_second_host(data_directory, socket_directory):
     return run_program("timeout", 30, get_program_path("handoff-host"), "--name", "second", "--listen",
                        "127.0.0.1:0", "--data-dir", data_directory, "--cache-size", "16MiB",
@@ -61,7 +52,7 @@ def run_second_host(data_directory, socket_directory):
 def mounted_host(make_file_system, make_cluster):
     """A cluster whose host-0 has one shard, and the file system that is its socket directory."""
     cluster = start_cluster(make_cluster, shard_count=1)
-    directory = find_socket_directory(cluster)
+    directory = cluster.find_socket_directory("host-0")
     cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
     file_system = make_file_system(directory, size=32 << 20)
     yield cluster.start(), file_system
@@ -76,7 +67,7 @@ def migrate_guest(cluster):
 def test_a_guest_whose_socket_directory_was_removed_is_killed_before_its_restart(make_cluster):
     cluster = start_cluster(make_cluster)
     process = start_guest(cluster)
-    socket_directory = find_socket_directory(cluster)
+    socket_directory = cluster.find_socket_directory("host-0")
     cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
     shutil.rmtree(socket_directory)
     cluster.start()
@@ -88,7 +79,7 @@ def test_a_guest_whose_socket_directory_was_removed_is_killed_before_its_restart
 def test_a_guest_without_any_record_is_not_restarted_during_its_run_lease(make_cluster):
     cluster = start_cluster(make_cluster)
     process = start_guest(cluster)
-    socket_directory = find_socket_directory(cluster)
+    socket_directory = cluster.find_socket_directory("host-0")
     cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
     shutil.rmtree(socket_directory)
     (Path(cluster.get_nodes()["host-0"]["data_dir"]) / "clean-stop").unlink()
@@ -107,7 +98,7 @@ def test_a_guest_without_any_record_is_not_restarted_during_its_run_lease(make_c
 def test_a_guest_that_cannot_be_adopted_for_lack_of_descriptors_is_killed(make_cluster):
     cluster = start_cluster(make_cluster, shard_count=1)
     process = start_guest(cluster)
-    arguments = read_host_arguments(cluster)
+    arguments = cluster.read_arguments("host-0")
     clean_stop = Path(cluster.get_nodes()["host-0"]["data_dir"]) / "clean-stop"
     cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
     # The lowest limit with which the host starts leaves no descriptor for the adoption.
@@ -129,7 +120,7 @@ def test_a_second_host_is_refused_after_the_removal_of_the_socket_directory(make
                                                                             is_renamed):
     cluster = start_cluster(make_cluster)
     process = start_guest(cluster)
-    socket_directory = find_socket_directory(cluster)
+    socket_directory = cluster.find_socket_directory("host-0")
     if is_renamed:
         renamed_directory = socket_directory.rename(f"{socket_directory}.old")
     else:
@@ -146,7 +137,7 @@ def test_a_second_host_is_refused_after_the_removal_of_the_socket_directory(make
 def test_a_second_host_with_the_same_socket_directory_is_refused(make_cluster, tmp_path, is_restarting):
     cluster = start_cluster(make_cluster)
     process = start_guest(cluster)
-    socket_directory = find_socket_directory(cluster)
+    socket_directory = cluster.find_socket_directory("host-0")
     if is_restarting:
         cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
     result = run_second_host(tmp_path / "second", socket_directory)
@@ -157,7 +148,7 @@ def test_a_second_host_with_the_same_socket_directory_is_refused(make_cluster, t
 def test_a_start_that_fails_on_one_shard_leaves_the_guests_to_the_next(make_cluster):
     cluster = start_cluster(make_cluster)
     process = start_guest(cluster)
-    arguments, socket_directory = read_host_arguments(cluster), find_socket_directory(cluster)
+    arguments, socket_directory = cluster.read_arguments("host-0"), cluster.find_socket_directory("host-0")
     cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
     for shard_index in range(2):
         obstacle = socket_directory / f"nbd-{shard_index}.sock"

@@ -51,6 +51,13 @@ class Cluster(Cli):
             shutil.rmtree(self.directory / "data", ignore_errors=True)
             shutil.rmtree(self.history_directory, ignore_errors=True)
 
+    def read_arguments(self, name):
+        return Path(f"/proc/{self.get_nodes()[name]['pid']}/cmdline").read_text().split("\0")[:-1]
+
+    def find_socket_directory(self, host):
+        options = dict(argument.partition("=")[::2] for argument in self.read_arguments(host))
+        return Path(options["--socket-dir"])
+
     def get_nodes(self):
         """Returns the nodes of `cluster status` by name."""
         return {node["name"]: node for node in self.run_json("cluster", "status")["nodes"]}
