@@ -11,7 +11,7 @@ class AbortedTransferTest : public testing::Test, protected TestFleet {
   AbortedTransferTest() { create_disk(kDiskName, kGiB, /*has_base_image=*/false); }
 
   // Returns the migration's ID when the transfer has entered `phase`.
-  uint64_t hold_transfer(wire::MigrationPhase phase, Duration hold_duration) {
+  MigrationId hold_transfer(wire::MigrationPhase phase, Duration hold_duration) {
     wire::MigrationOptions options;
     options.set_hold_phase(phase);
     options.set_hold_duration_ns(hold_duration.count());
@@ -19,7 +19,7 @@ class AbortedTransferTest : public testing::Test, protected TestFleet {
       std::ignore = co_await start_transfer(kDiskName, destination.get_name(), options);
     });
     wait_for_phase(phase);
-    return fetch_status(source).migrations(0).migration_id();
+    return MigrationId(fetch_status(source).migrations(0).migration_id());
   }
 
   void set_disks_stalled(bool is_stalled) {
@@ -36,13 +36,13 @@ TEST_F(AbortedTransferTest, PendingRequestOfAnIncomingExportDoesNotFail) {
   const std::string uri = attach_disk(destination, v1::ATTACH_MODE_INCOMING).nbd_uri();
   Node& node = destination.get_node();
   const auto device = get_value(node.run(nbd::connect_to_uri(node.get_runtime().get_network(), uri)));
-  const uint64_t migration_id = hold_transfer(wire::MIGRATION_PHASE_ADMIT, 10s);
+  const MigrationId migration_id{hold_transfer(wire::MIGRATION_PHASE_ADMIT, 10s)};
   for (Node* server : storage.get_nodes()) {
     topology.block_link(*server, node);
   }
   const Future<Result<std::vector<Extent>>> extents;
   node.spawn([&](Runtime& /*runtime*/) -> Task<> {
-    extents.set_value(co_await device->get_block_status({0, kBlockSize}));
+    extents.set_value(co_await device->get_block_status({0, kBlockSize}, StatusScope::kAllExtents));
   });
   simulation.run_for(5ms);
   ASSERT_FALSE(extents.is_ready());
@@ -64,7 +64,7 @@ TEST_F(AbortedTransferTest, PendingRequestOfAnIncomingExportDoesNotFail) {
 TEST_F(AbortedTransferTest, StallThatStartsInThePauseDelaysACachedReadOnlyUntilTheDeadline) {
   DiskClient client = connect(attach_disk(source));
   ASSERT_OK(client.write_blocks(0, 'a'));
-  const uint64_t migration_id = hold_transfer(wire::MIGRATION_PHASE_RELEASE, 10ms);
+  const MigrationId migration_id{hold_transfer(wire::MIGRATION_PHASE_RELEASE, 10ms)};
   const Duration start_time = simulation.get_elapsed_time();
   set_disks_stalled(true);
   get_operator_node().spawn([this](Runtime& /*runtime*/) -> Task<> {
@@ -78,16 +78,32 @@ TEST_F(AbortedTransferTest, StallThatStartsInThePauseDelaysACachedReadOnlyUntilT
   EXPECT_LT(read_delay_ms, 300);
 }
 
-// A transfer that aborts after its release, on a source that has just lost storage.
+// Only storage can tell this source that the destination has resumed.
+TEST_F(AbortedTransferTest, SourceWithoutStorageServesNothingAfterAnUnansweredCommit) {
+  DiskClient client = connect(attach_disk(source));
+  ASSERT_OK(client.write_blocks(0, 'a'));
+  const MigrationId migration_id = hold_transfer(wire::MIGRATION_PHASE_ACQUIRE, 50ms);
+  topology.partition_nodes({&source.get_node()}, storage.get_nodes());
+  simulation.run_for(10ms);
+  topology.block_link(destination.get_node(), source.get_node());
+  simulation.run_for(300ms);
+  EXPECT_ERROR(client.read_block(0), ErrorCode::kTimeout);
+
+  topology.heal_partitions();
+  EXPECT_THAT(finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
+  EXPECT_EQ(get_value(connect(attach_disk(destination)).read_block(0)), 'a');
+}
+
+// A transfer that aborts between its release and its commit, on a source that has just lost storage.
 class AbortWithoutStorageTest : public AbortedTransferTest {
  protected:
   void SetUp() override {
     ASSERT_OK(client_.write_blocks(0, 'a'));
-    hold_transfer(wire::MIGRATION_PHASE_ACQUIRE, 50ms);
+    const MigrationId migration_id = hold_transfer(wire::MIGRATION_PHASE_ACQUIRE, 50ms);
     topology.partition_nodes({&source.get_node()}, storage.get_nodes());
     simulation.run_for(10ms);
-    // The destination starts its epoch, but its answer is lost.
     topology.block_link(destination.get_node(), source.get_node());
+    ASSERT_OK(run(call_with_id("CancelMigration", migration_id)));
     simulation.run_for(300ms);
   }
 
@@ -112,14 +128,16 @@ TEST_F(AbortWithoutStorageTest, CacheHitsAreServedOnlyUntilTheLeaseEnds) {
   EXPECT_ERROR(client_.read_block(0), ErrorCode::kTimeout);
 }
 
-// The parameters are the phase at whose start all devices stall, and whether the commit takes two steps.
+// The parameters are the phase at whose start all devices stall, and whether memory remains to be sent in the
+// pause.
 class StallInPauseTest : public testing::TestWithParam<std::tuple<wire::MigrationPhase, bool>> {};
 
 TEST_P(StallInPauseTest, GuestRunsAgainAtTheDeadline) {
   const auto [phase, has_final_memory] = GetParam();
   TestFleet fleet;
-  VmOracle& vm = fleet.create_vm(0, {.has_final_memory = has_final_memory, .can_repeat_requests = true});
-  const uint64_t migration_id = fleet.hold_migration(vm, phase, 5ms);
+  VmOracle& vm = fleet.create_vm(
+      0, {.final_memory_duration = has_final_memory ? 5ms : 0ms, .can_repeat_requests = true});
+  const MigrationId migration_id{fleet.hold_migration(vm, phase, 5ms)};
   for (const bool is_stalled : {true, false}) {
     for (Node* server : fleet.storage.get_nodes()) {
       server->get_disk().set_stalled(is_stalled);

@@ -32,7 +32,8 @@ class BandwidthLimitTest : public testing::Test, protected TestFleet {
   }
 
   wire::MigrationStatus migrate_with_limit(const VmOracle& vm) {
-    return finish_migration(get_value(run(start_migration(vm, destination.get_name(), options_))).id());
+    return finish_migration(
+        MigrationId(get_value(run(start_migration(vm, destination.get_name(), options_))).id()));
   }
 
   wire::MigrationOptions options_;

@@ -202,8 +202,8 @@ class LargeReadTest : public testing::Test, protected TestFleet {
     simulation.run_for(200ms);
     wire::MigrationOptions migration_options;
     migration_options.set_converge_timeout_ns(Duration(1s).count());
-    const wire::MigrationStatus status =
-        finish_migration(get_value(run(start_migration(vm, destination.get_name(), migration_options))).id());
+    const wire::MigrationStatus status = finish_migration(
+        MigrationId(get_value(run(start_migration(vm, destination.get_name(), migration_options))).id()));
     EXPECT_OK(get_verdict());
     return status;
   }
@@ -235,7 +235,7 @@ class RepeatedStallTest : public SlowReadTest {
   }
 
   void expect_delay_until_stalls_end(const VmOracle& vm, const std::string& expected_reason) {
-    const uint64_t migration_id = get_value(run(start_migration(vm, destination.get_name(), {}))).id();
+    const MigrationId migration_id{get_value(run(start_migration(vm, destination.get_name(), {}))).id()};
     for (int cycle = 0; cycle < 20; ++cycle) {
       run_stall_cycle();
     }
@@ -291,7 +291,7 @@ TEST_F(RepeatedStallTest, ReasonNamesTheStallsAndNoOutage) {
 TEST_F(RepeatedStallTest, RefusalNamesAnOutageThatFollowsThem) {
   VmOracle& vm = create_vm(0, kIdleGuest);
   vm.options.memory_size = 2000 * 64 * kKiB;
-  const uint64_t migration_id = get_value(run(start_migration(vm, destination.get_name(), {}))).id();
+  const MigrationId migration_id{get_value(run(start_migration(vm, destination.get_name(), {}))).id()};
   for (int cycle = 0; cycle < 5; ++cycle) {
     run_stall_cycle();
   }
@@ -306,10 +306,10 @@ TEST_F(RepeatedStallTest, RefusalNamesAnOutageThatFollowsThem) {
 class FlappingAdmissionTest : public testing::Test, protected TestFleet {
  protected:
   // Returns the migration's ID after 80 s of such outages.
-  uint64_t migrate_between_outages(Duration outage_duration) {
+  MigrationId migrate_between_outages(Duration outage_duration) {
     VmOracle& vm = create_vm(0, kIdleGuest);
     vm.options.memory_size = 2000 * 64 * kKiB;
-    const uint64_t migration_id = get_value(run(start_migration(vm, destination.get_name(), {}))).id();
+    const MigrationId migration_id{get_value(run(start_migration(vm, destination.get_name(), {}))).id()};
     for (Duration elapsed{}; elapsed < 80s; elapsed += 1s + outage_duration) {
       simulation.run_for(1s);
       topology.partition_nodes({&destination.get_node()}, storage.get_nodes());
@@ -328,7 +328,7 @@ TEST_F(FlappingAdmissionTest, MemoryCopyThatIsAlmostAlwaysPausedIsRefused) {
 }
 
 TEST_F(FlappingAdmissionTest, MemoryCopyIsProlongedByAtMostTheConvergeTimeout) {
-  const uint64_t migration_id = migrate_between_outages(7s);
+  const MigrationId migration_id{migrate_between_outages(7s)};
   EXPECT_EQ(fetch_status(source).migrations_size(), 0);
   const wire::MigrationStatus status = finish_migration(migration_id);
   EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_REFUSED));
@@ -430,7 +430,7 @@ TEST(PauseTest, ReportedPauseIncludesASlowResumeAfterTheCommit) {
 TEST(PauseTest, ReportedPauseOfAnAbortEndsWhenTheGuestRuns) {
   TestFleet fleet;
   VmOracle& vm = fleet.create_vm(0);
-  const uint64_t migration_id = fleet.hold_migration(vm, wire::MIGRATION_PHASE_ACQUIRE, 20ms);
+  const MigrationId migration_id{fleet.hold_migration(vm, wire::MIGRATION_PHASE_ACQUIRE, 20ms)};
   fleet.storage.get_node(0).freeze();
   fleet.storage.get_node(1).freeze();
   fleet.simulation.run_for(2s);
@@ -445,7 +445,7 @@ TEST(PauseTest, ReportedPauseOfAnAbortEndsWhenTheGuestRuns) {
 TEST(PauseTest, VmIsStalledWhileItsHostCannotReacquireAfterAnAbort) {
   TestFleet fleet;
   VmOracle& vm = fleet.create_vm(0);
-  const uint64_t migration_id = fleet.hold_migration(vm, wire::MIGRATION_PHASE_ACQUIRE, 20ms);
+  const MigrationId migration_id{fleet.hold_migration(vm, wire::MIGRATION_PHASE_ACQUIRE, 20ms)};
   const auto set_disks_stalled = [&](bool is_stalled) {
     for (Node* server : fleet.storage.get_nodes()) {
       server->get_disk().set_stalled(is_stalled);
