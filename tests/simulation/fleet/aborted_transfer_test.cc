@@ -136,7 +136,7 @@ TEST_P(StallInPauseTest, GuestRunsAgainAtTheDeadline) {
   const auto [phase, has_final_memory] = GetParam();
   TestFleet fleet;
   VmOracle& vm = fleet.create_vm(
-      0, {.final_memory_duration = has_final_memory ? 5ms : 0ms, .can_repeat_requests = true});
+      0, {.can_repeat_requests = true, .final_memory_duration = has_final_memory ? 5ms : 0ms});
   const MigrationId migration_id{fleet.hold_migration(vm, phase, 5ms)};
   for (const bool is_stalled : {true, false}) {
     for (Node* server : fleet.storage.get_nodes()) {
