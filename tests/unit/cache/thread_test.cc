@@ -10,14 +10,14 @@ namespace handoff::cache {
 namespace {
 
 constexpr replication::VolumeGeometry kGeometry{VolumeId(1), 2 * kMiB, 4 * kMiB, 1};
-constexpr Version kBaseVersion = 1;
+constexpr Version kImageVersion = 1;
 
 Task<> run_guest(CacheShard& shard, MemoryVolume& image, uint64_t seed) {
   MemoryVolume volume(kGeometry);
   MemoryVolumeStore store(volume);
   CachedDisk disk(shard, store, std::make_shared<MemoryVolumeStore>(image));
   constexpr uint64_t kRequestSize = 16 * kKiB;
-  std::vector<Version> versions(kGeometry.size / kRequestSize, kBaseVersion);
+  std::vector<Version> versions(kGeometry.size / kRequestSize, kImageVersion);
   std::mt19937_64 random(seed);
   for (int count = 0; count < 500; ++count) {
     const size_t index = random() % versions.size();
@@ -35,7 +35,7 @@ TEST(CacheThreadTest, ShardsShareMemoryDirtyBudgetAndBaseLayer) {
   constexpr size_t kShardCount = 4;
   ASSERT_OK_AND_ASSIGN(const auto group, ShardGroup::start({.shard_count = kShardCount}));
   MemoryVolume image(kGeometry);
-  image.set_version({0, kGeometry.size}, kBaseVersion);
+  image.set_version({0, kGeometry.size}, kImageVersion);
   CachePool pool({.capacity_bytes = kMiB}, group->get_runtimes());
   std::atomic<size_t> finished_count = 0;
   std::vector<std::jthread> threads(kShardCount);
