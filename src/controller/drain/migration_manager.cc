@@ -453,8 +453,9 @@ Task<MigrationManager::OwnerSearch> MigrationManager::find_owner(Group& group) {
       co_return OwnerSearch{is_in_progress, std::move(owner_status)};
     }
     if (destination.is_timed_out || get_time() >= deadline) {
-      co_return OwnerSearch{.is_in_progress = co_await is_handoff_reported(group) ||
-                                              co_await has_timed_out_lease_holder(group)};
+      co_return OwnerSearch{
+          .is_in_progress = co_await is_handoff_reported(group) || co_await has_timed_out_lease_holder(group),
+          .is_unconfirmed = true};
     }
     if (const auto host_status = co_await host_client_.fetch_status(destination.get_name())) {
       const wire::GroupStatus* status = find_group_status(**host_status, group.get_id());
@@ -558,9 +559,12 @@ Task<> MigrationManager::record_ownership(Group& group, wire::MigrationStatus& s
   if (is_completed) {
     co_await record_destination(group, status);
   } else if (status.outcome() == wire::MIGRATION_OUTCOME_FAILED) {
-    const auto [is_in_progress, owner_status] = co_await find_owner(group);
+    const auto [is_in_progress, owner_status, is_unconfirmed] = co_await find_owner(group);
     if (is_in_progress) {
       status.set_outcome(wire::MIGRATION_OUTCOME_PENDING);
+    } else if (is_unconfirmed) {
+      // It is stored with the outcome.
+      inventory_.edit_without_saving(migration).set_unconfirmed_epoch(group.record.epoch());
     } else if (owner_status && group.record.owner().host() == migration.destination_host()) {
       status.set_outcome(wire::MIGRATION_OUTCOME_COMPLETED);
     } else if (owner_status && owner_status->migration_id() == 0) {
@@ -623,6 +627,7 @@ void MigrationManager::finish_migration(Group& group, wire::MigrationStatus stat
   if (is_start_unanswered(*migration)) {
     unanswered_ids_[migration->source_host()].emplace(migration->id());
   }
+  failure_confirmer_.start_confirmation(migration);
   on_end_(*migration);
 }
 

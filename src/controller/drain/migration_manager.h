@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/metrics/histogram.h"
+#include "controller/drain/failure_confirmer.h"
 #include "controller/host/reconciler.h"
 #include "protocol/external_migration.pb.h"
 
@@ -45,6 +46,7 @@ class MigrationManager {
   // Precondition: the migration has an outcome.
   void erase_migration(MigrationId migration_id);
 
+  FailureConfirmer& get_failure_confirmer() { return failure_confirmer_; }
   const MigrationStatistics& get_statistics() const { return statistics_; }
   std::vector<const v1::Migration*> list_active_migrations() const;
 
@@ -61,6 +63,8 @@ class MigrationManager {
     // The handoff may continue, although its source does not answer.
     bool is_in_progress = false;
     std::optional<wire::GroupStatus> owner_status;
+    // Neither host has said that the handoff cannot run.
+    bool is_unconfirmed = false;
   };
 
   void activate_migration(std::shared_ptr<Group> group, std::optional<wire::MigrationOptions> start_options);
@@ -96,6 +100,8 @@ class MigrationManager {
   std::set<MigrationId> finished_ids_;
   // The failed migrations whose source has never answered, by its name.
   std::map<std::string, std::set<MigrationId>> unanswered_ids_;
+  FailureConfirmer failure_confirmer_{context_, host_client_, authority_,
+                                      std::bind_front(&MigrationManager::send_cancellation, this)};
   TaskScope tasks_;
 };
 

@@ -20,7 +20,21 @@ struct Evidence {
   std::map<std::pair<std::string, std::string>, int64_t> create_times_ns;
   // The host that owns each group, by group ID.
   std::map<GroupId, std::string> owner_names;
+  // The ID and name of the adopted domain that has each volume. The label of its ownership log lists none.
+  std::map<VolumeId, std::pair<GroupId, std::string>> domains_by_volume;
 };
+
+Task<> add_domain_volumes(LeadershipTerm& term, Evidence& evidence, GroupId group_id) {
+  wire::DescribeGroupRequest request;
+  request.set_group_id(group_id);
+  const auto description =
+      co_await term.host_client.call(evidence.owner_names.at(group_id), wire::kDescribeGroup, request);
+  if (description) {
+    for (const wire::DiskLayout& disk : description->layout().disks()) {
+      evidence.domains_by_volume[VolumeId(disk.overlay().volume_id())] = {group_id, description->vm().name()};
+    }
+  }
+}
 
 Task<Evidence> collect_evidence(LeadershipTerm& term) {
   Evidence evidence{co_await search_unrecorded_logs(term.context)};
@@ -37,6 +51,7 @@ Task<Evidence> collect_evidence(LeadershipTerm& term) {
   for (const auto& [name, host] : term.inventory.hosts) {
     fetches.push_back(term.host_client.fetch_status(name));
   }
+  std::vector<GroupId> domain_ids;
   // The takeover of a host that does not answer waits for its leases, as it always does.
   for (const auto& status : co_await collect_results(std::move(fetches))) {
     if (!status) {
@@ -45,9 +60,14 @@ Task<Evidence> collect_evidence(LeadershipTerm& term) {
     for (const wire::GroupStatus& group : (*status)->groups()) {
       if (group.state() != wire::GROUP_STATE_INCOMING) {
         evidence.owner_names[GroupId(group.group_id())] = (*status)->name();
+        if (group.domain_digest() != 0) {
+          domain_ids.emplace_back(group.group_id());
+        }
       }
     }
   }
+  co_await run_for_each(std::move(domain_ids), kMaxConcurrentCheckCount,
+                        std::bind_front(add_domain_volumes, std::ref(term), std::ref(evidence)));
   co_return std::move(evidence);
 }
 
@@ -97,6 +117,20 @@ Task<Result<>> check_group_is_current(LeadershipTerm& term, const Group& group, 
   co_return co_await check_vm_state_is_current(term, group, evidence);
 }
 
+// The catalog may have lost an AttachVmDisk.
+Result<> check_no_domain_has_disks(const Inventory& inventory, const Group& group, const Evidence& evidence) {
+  for (const std::string& name : group.record.disks()) {
+    const auto domain =
+        evidence.domains_by_volume.find(VolumeId(inventory.disks.at(name).record.volume().id()));
+    if (domain != evidence.domains_by_volume.end() && domain->second.first != group.get_id()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the running vm {} has disk {}, which its record lacks; stop that VM first",
+                        sanitize_reason(domain->second.second), name);
+    }
+  }
+  return {};
+}
+
 // Repeats the deletions that storage shows. Returns whether the group is erased. The disks of a VM still
 // need a confirmation then.
 Task<bool> apply_tombstones(LeadershipTerm& term, Group& group) {
@@ -140,6 +174,7 @@ Task<Result<bool>> confirm_group(LeadershipTerm& term, std::shared_ptr<Group> gr
   if (is_forced && co_await apply_tombstones(term, *group)) {
     co_return false;
   }
+  CO_RETURN_IF_ERROR(check_no_domain_has_disks(term.inventory, *group, evidence));
   Result<> is_current = co_await term.authority.check_record_is_current(*group, evidence.search);
   if (!is_current && is_transient(is_current.error())) {
     co_await sleep_until(term.run_leases.get_inherited_end_time());
@@ -148,6 +183,9 @@ Task<Result<bool>> confirm_group(LeadershipTerm& term, std::shared_ptr<Group> gr
   CO_RETURN_IF_ERROR(is_current);
   if (!is_forced) {
     CO_RETURN_IF_ERROR(co_await check_group_is_current(term, *group, evidence));
+  }
+  for (const std::string& name : group->record.disks()) {
+    CO_RETURN_IF_ERROR(co_await term.resizer.adopt_stored_size(term.inventory.disks.at(name)));
   }
   if (const auto owner = evidence.owner_names.find(group->get_id()); owner != evidence.owner_names.end()) {
     group->conflicting_hosts.insert(owner->second);

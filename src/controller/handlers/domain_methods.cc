@@ -95,24 +95,32 @@ Result<> check_not_in_definition(const Group& group, const std::string& disk_nam
 }
 
 // Takes the disk from the domain and its host, but not from the record. kPending means that something may
-// have changed.
-Task<Result<>> unplug_disk(LeadershipTerm& term, Group& group, std::string disk_name) {
+// have changed. Returns the result of send_disks.
+Task<Result<ownership::FinalPositions>> unplug_disk(LeadershipTerm& term, Group& group,
+                                                    std::string disk_name) {
   if (!group.record.has_owner()) {
     CO_RETURN_IF_ERROR(check_not_in_definition(group, disk_name));
-    // Refuses an owner that only storage knows, and recovers the disk's logs.
-    co_return co_await term.authority.force_detachment(group);
+    // Refuses an owner that only storage knows, recovers the disk's logs, and records their ends.
+    CO_RETURN_IF_ERROR(co_await term.authority.force_detachment(group));
+    co_return ownership::FinalPositions();
   }
   const bool had_device = is_in_definition(group, disk_name);
   wire::ChangeDomainRequest change;
   change.set_detach_disk(disk_name);
   CO_RETURN_IF_ERROR(co_await change_domain(term, group, change));
-  Result<> result = check_not_in_definition(group, disk_name);
-  if (result) {
-    stored::Group remainder = group.record;
-    erase_disk_name(remainder, disk_name);
-    result = co_await term.groups.send_disks(group, std::move(remainder));
+  if (!group.record.has_owner() || is_in_definition(group, disk_name)) {
+    co_return make_error(ErrorCode::kPending, "the host of vm {} has not confirmed the removal of the device",
+                         group.get_name());
   }
-  co_return result || !had_device ? result : make_pending_error(result.error());
+  stored::Group remainder = group.record;
+  erase_disk_name(remainder, disk_name);
+  auto ends = co_await term.groups.send_disks(group, std::move(remainder));
+  co_return ends || !had_device ? ends : make_pending_error(ends.error());
+}
+
+Task<Result<ownership::FinalPositions>> undo_plug(LeadershipTerm& term, Group& group, std::string disk_name) {
+  CO_RETURN_IF_ERROR(co_await check_domain_is_stable(term, group));
+  co_return co_await unplug_disk(term, group, disk_name);
 }
 
 Task<Result<>> move_disk_into_group(LeadershipTerm& term, Group& group, std::string disk_name,
@@ -175,16 +183,13 @@ Task<Result<wire::ChangeDomainResponse>> attach_vm_disk(LeadershipTerm& term,
     co_return response;
   }
   // A rejection must leave the disk standalone.
-  Result<> rollback = co_await check_domain_is_stable(term, *group);
-  if (rollback) {
-    rollback = co_await unplug_disk(term, *group, request.disk());
-  }
-  if (!rollback) {
+  const auto ends = co_await undo_plug(term, *group, request.disk());
+  if (!ends) {
     co_return make_error(ErrorCode::kPending, "{}; vm {} still has disk {}: {}", response.error().message,
-                         request.name(), request.disk(), rollback.error().message);
+                         request.name(), request.disk(), ends.error().message);
   }
   const auto batch = term.inventory.begin_batch();
-  term.groups.remove_disk(*group, request.disk());
+  term.groups.remove_disk(*group, request.disk(), *ends);
   attempt.record_rollback();
   co_return response;
 }
@@ -205,8 +210,9 @@ Task<Result<wire::Empty>> detach_vm_disk(LeadershipTerm& term, const v1::VmDiskR
     CO_RETURN_IF_ERROR(check_not_in_definition(*group, request.disk()));
   }
   claim_disk(attempt, *group, request.disk());
-  CO_RETURN_IF_ERROR(attempt.reject_unless_continuation(co_await unplug_disk(term, *group, request.disk())));
-  term.groups.remove_disk(*group, request.disk());
+  CO_ASSIGN_OR_RETURN(const auto ends,
+                      attempt.reject_unless_continuation(co_await unplug_disk(term, *group, request.disk())));
+  term.groups.remove_disk(*group, request.disk(), ends);
   co_return wire::Empty();
 }
 

@@ -3,6 +3,10 @@
 namespace handoff::controller {
 namespace {
 
+bool has_final_outcome(const v1::Migration& migration) {
+  return !is_pending(migration) && !migration.has_unconfirmed_epoch();
+}
+
 // Returns the migration that this attempt or an earlier one has started.
 Task<Result<std::shared_ptr<const v1::Migration>>> start_migration(LeadershipTerm& term,
                                                                    const v1::MigrateRequest& request,
@@ -46,7 +50,7 @@ Task<Result<v1::Migration>> migrate_vm(LeadershipTerm& term, const v1::MigrateRe
   CO_ASSIGN_OR_RETURN(const auto migration,
                       co_await start_migration(term, request, attempt, term.inventory.find_vm(request.name()),
                                                kShortLockTimeout));
-  co_return *migration;
+  co_return describe_migration(*migration);
 }
 
 Task<Result<v1::Migration>> transfer_disk(LeadershipTerm& term, const v1::MigrateRequest& request,
@@ -55,6 +59,9 @@ Task<Result<v1::Migration>> transfer_disk(LeadershipTerm& term, const v1::Migrat
                       co_await start_migration(term, request, attempt,
                                                find_standalone_disk(term, request.name()), kLockTimeout));
   co_await term.migrations.wait_for_outcome(migration, kNoDeadline);
+  if (migration->has_unconfirmed_epoch()) {
+    co_return make_error(ErrorCode::kPending, "{}", describe_migration(*migration).status().reason());
+  }
   co_return *migration;
 }
 
@@ -64,16 +71,18 @@ Result<v1::MigrationList> list_migrations(LeadershipTerm& term, const v1::ListMi
   fill_page(term.inventory.migrations, MigrationId(last_id), list, [&](const auto& migration) {
     const bool is_match = (request.drain_id() == 0 || request.drain_id() == migration->drain_id()) &&
                           (request.vm().empty() || request.vm() == migration->vm()) &&
-                          (!request.only_active() || is_pending(*migration));
-    return is_match ? &(*list.add_migrations() = *migration) : nullptr;
+                          (!request.only_active() || !has_final_outcome(*migration));
+    return is_match ? &(*list.add_migrations() = describe_migration(*migration)) : nullptr;
   });
   return list;
 }
 
 Task<Result<v1::Migration>> get_migration(LeadershipTerm& term, const v1::OperationRequest& request) {
   CO_ASSIGN_OR_RETURN(const auto migration, term.inventory.find_migration(MigrationId(request.id())));
-  co_await term.migrations.wait_for_outcome(migration, get_wait_deadline(request));
-  co_return *migration;
+  const TimePoint deadline = get_wait_deadline(request);
+  co_await term.migrations.wait_for_outcome(migration, deadline);
+  co_await term.migrations.get_failure_confirmer().wait_for_confirmation(migration, deadline);
+  co_return describe_migration(*migration);
 }
 
 Task<Result<v1::Migration>> cancel_migration(LeadershipTerm& term, const v1::OperationRequest& request) {
@@ -84,7 +93,7 @@ Task<Result<v1::Migration>> cancel_migration(LeadershipTerm& term, const v1::Ope
 
 Result<wire::Empty> delete_migration(LeadershipTerm& term, const v1::OperationRequest& request) {
   ASSIGN_OR_RETURN(const auto migration, term.inventory.find_migration(MigrationId(request.id())));
-  if (is_pending(*migration)) {
+  if (!has_final_outcome(*migration)) {
     return make_error(ErrorCode::kFailedPrecondition, "migration {} has not ended; cancel it first",
                       request.id());
   }

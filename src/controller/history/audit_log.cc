@@ -27,6 +27,13 @@ bool is_audited(std::string_view method_name) {
 
 uint64_t record_call_start(const TermContext& context, const Caller& caller, const std::string& method_name,
                            const std::string& request_text) {
+  if (!context.inventory.check_writable() && context.inventory.get_queued_batch_count() > kMaxEventCount) {
+    log_warning(
+        "operator call without an audit event, because the catalog is read-only: operator={} method={} "
+        "request={:?}",
+        caller.operator_name, method_name, sanitize_reason(request_text));
+    return 0;
+  }
   auto& events = context.inventory.audit_events;
   const uint64_t event_id = events.empty() ? 1 : events.rbegin()->first + 1;
   v1::AuditEvent event;

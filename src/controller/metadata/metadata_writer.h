@@ -34,6 +34,7 @@ class MetadataWriter {
   // is read-only.
   Task<bool> try_sync(uint64_t batch_count);
   uint64_t get_batch_count() const { return submitted_batch_count_; }
+  size_t get_queued_batch_count() const { return batches_.size(); }
 
   // The error says why the catalog is read-only.
   const Result<>& check_writable() const { return status_; }

@@ -33,6 +33,7 @@ class Inventory {
   Task<> sync();
   Task<bool> try_sync(uint64_t batch_count);
   uint64_t get_batch_count() const { return writer_.get_batch_count(); }
+  size_t get_queued_batch_count() const { return writer_.get_queued_batch_count(); }
   const Result<>& check_writable() const { return writer_.check_writable(); }
   // Commits a transaction, which proves that no other controller had taken over before this call.
   Task<> confirm_leadership() {

@@ -3,6 +3,7 @@
 #include "base/common/log.h"
 #include "controller/state/group_record.h"
 #include "controller/state/layouts.h"
+#include "controller/storage/stored_volumes.h"
 
 namespace handoff::controller {
 namespace {
@@ -15,7 +16,8 @@ constexpr Duration kResizeTimeout = 2min;
 
 DiskResizer::DiskResizer(const TermContext& context, LogManager& logs, OwnershipAuthority& authority,
                          GroupManager& groups)
-    : inventory_(context.inventory),
+    : context_(context),
+      inventory_(context.inventory),
       logs_(logs),
       authority_(authority),
       groups_(groups),
@@ -74,6 +76,52 @@ Task<Result<>> DiskResizer::resize_disk(Group& group, std::string disk_name, uin
                          disk_name, application.error().message);
   }
   co_return {};
+}
+
+Task<Result<>> DiskResizer::adopt_stored_size(Disk& disk) {
+  const stored::Volume& volume = disk.record.volume();
+  if (const auto replies = co_await logs_.probe_log(LogId(volume.log_ids(0)));
+      replies && check_size_is_current(build_volume_layout(inventory_, volume), *replies)) {
+    co_return {};
+  }
+  CO_ASSIGN_OR_RETURN(const StoredVolume stored,
+                      co_await find_stored_volume(context_, VolumeId(volume.id())));
+  const wire::VolumeLayout& overlay = stored.layout.overlay();
+  if (overlay.size() <= volume.size()) {
+    co_return {};
+  }
+  const auto added_logs = overlay.logs() | std::views::drop(volume.log_ids_size());
+  for (const wire::LogLayout& log : added_logs) {
+    inventory_.add_absent_servers(log.membership());
+  }
+  log_warning("adopted a size that the catalog had lost: disk={} size={} stored_size={}", disk.record.name(),
+              volume.size(), overlay.size());
+  const auto batch = inventory_.begin_batch();
+  std::vector<LogId> added_log_ids;
+  for (const wire::LogLayout& log : added_logs) {
+    added_log_ids.emplace_back(log.log_id());
+    add_log_record(disk, log);
+  }
+  record_disk_size(*inventory_.edit_record(disk), overlay.size(), added_log_ids);
+  logs_.delete_reserved_logs(disk);
+  co_return {};
+}
+
+// Precondition: every member has a record.
+void DiskResizer::add_log_record(const Disk& disk, const wire::LogLayout& layout) {
+  const LogId log_id{layout.log_id()};
+  // A reserved log has one.
+  if (inventory_.logs.contains(log_id)) {
+    return;
+  }
+  Log& log = inventory_.logs[log_id];
+  // set_membership stores it.
+  stored::Log& record = Inventory::edit_without_saving(log);
+  record.set_id(log_id);
+  record.set_disk(disk.record.name());
+  record.set_is_created(true);
+  const Result<> stored = logs_.set_membership(log, layout.membership());
+  HANDOFF_CHECK(stored, "cannot record the members of a log: log_id={}", log_id);
 }
 
 // The logs exist before the disk depends on them, so a failure here leaves it usable.

@@ -16,13 +16,18 @@ class DiskResizer {
   // of `group`, which has the disk. kPending means that the size is recorded, and that `attempt` has claimed
   // the volume.
   Task<Result<>> resize_disk(Group& group, std::string disk_name, uint64_t size, CommandAttempt& attempt);
+  // For a record from before a lossy recovery of the catalog: gives it the size and the logs of a later
+  // resize that storage shows. Precondition: the caller holds the mutex of the disk's group.
+  Task<Result<>> adopt_stored_size(Disk& disk);
 
  private:
   Task<Result<>> check_owner(Group& group);
   Task<Result<>> reserve_logs(Disk& disk, uint64_t size);
+  void add_log_record(const Disk& disk, const wire::LogLayout& layout);
   Task<Result<>> apply_size(Group& group, Disk& disk);
   Task<Result<>> continue_resize(LogId first_log_id);
 
+  const TermContext& context_;
   Inventory& inventory_;
   LogManager& logs_;
   OwnershipAuthority& authority_;

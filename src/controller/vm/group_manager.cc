@@ -296,15 +296,17 @@ Result<> GroupManager::record_domain(Group& group, const wire::VmSpec& reported)
   return {};
 }
 
-Task<Result<>> GroupManager::send_disks(Group& group, stored::Group record) {
+Task<Result<ownership::FinalPositions>> GroupManager::send_disks(Group& group, stored::Group record) {
   const std::string host_name = group.record.owner().host();
   wire::ReplaceDisksRequest request;
   *request.mutable_layout() = build_group_layout(inventory_, record);
-  CO_ASSIGN_OR_RETURN(const auto status,
+  CO_ASSIGN_OR_RETURN(const auto response,
                       co_await call_owner(group, wire::kReplaceDisks, request, kOpenTimeout));
-  CO_RETURN_IF_ERROR(check_message_size(status));
-  record_owner(*inventory_.edit_record(group), host_name, status);
-  co_return {};
+  if (const Result<> check = check_message_size(response.status()); !check) {
+    co_return make_error(ErrorCode::kPending, "{}", check.error().message);
+  }
+  record_owner(*inventory_.edit_record(group), host_name, response.status());
+  co_return response.final_positions();
 }
 
 Task<Result<wire::GroupStatus>> GroupManager::send_open(Group& group, std::string host_name,
@@ -734,14 +736,17 @@ Task<Result<>> GroupManager::add_disk(Group& group, Group& standalone, std::func
   co_return {};
 }
 
-void GroupManager::remove_disk(Group& group, const std::string& disk_name) {
+void GroupManager::remove_disk(Group& group, const std::string& disk_name,
+                               const ownership::FinalPositions& ends) {
   const auto batch = inventory_.begin_batch();
   erase_disk_name(*inventory_.edit_record(group), disk_name);
   add_standalone_group(disk_name);
   Disk& disk = inventory_.disks.at(disk_name);
   inventory_.edit_record(disk)->set_released_epoch(
       std::max(disk.record.released_epoch(), group.record.epoch()));
-  authority_.get_known_ends().request_probe(*inventory_.groups.at(disk.group_id));
+  const Group& standalone = *inventory_.groups.at(disk.group_id);
+  authority_.get_known_ends().end_ownership(standalone, ends);
+  authority_.get_known_ends().request_probe(standalone);
 }
 
 void GroupManager::split_group(Group& group) {

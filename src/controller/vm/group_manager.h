@@ -85,8 +85,9 @@ class GroupManager {
     }
     co_return response;
   }
-  // Gives the group's owner the disks of `record`, and records its new epoch. kPending is that of call_owner.
-  Task<Result<>> send_disks(Group& group, stored::Group record);
+  // Gives the group's owner the disks of `record`, and records its new epoch. Returns the ends of the removed
+  // disks' logs, if the host knows them. kPending is that of call_owner.
+  Task<Result<ownership::FinalPositions>> send_disks(Group& group, stored::Group record);
 
   Task<Result<>> close_on_host(Group& group, std::string host_name, bool discard_if_full = false);
   // Ends the ownership, also that of a crashed host, and withdraws unanswered opens. Incoming exports remain.
@@ -108,7 +109,7 @@ class GroupManager {
   // sends nothing to the domain's host. After a failure the disk is still standalone.
   Task<Result<>> add_disk(Group& group, Group& standalone, std::function<void()> on_added);
   // Makes the disk standalone. Precondition: the group's epoch has started without the disk, or has ended.
-  void remove_disk(Group& group, const std::string& disk_name);
+  void remove_disk(Group& group, const std::string& disk_name, const ownership::FinalPositions& ends);
   // Replaces the group by one group for each disk. Precondition: its ownership log is deleted.
   void split_group(Group& group);
 
