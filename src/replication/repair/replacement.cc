@@ -185,6 +185,10 @@ Task<Result<>> retire_replica(rpc::ClientPool& pool, wire::LogLayout log, wire::
                                     : !wire::contains_server(former.members(), ServerId(member.server_id()));
     if (was_member && should_salvage) {
       CO_RETURN_IF_ERROR(co_await caller.salvage_lost_extents(member, server, /*should_read_data=*/false));
+      // The absent successor has lost extents where the others have corrupt blocks, which no index shows.
+      if (blocks_rebuild) {
+        CO_RETURN_IF_ERROR(co_await caller.salvage_lost_extents(member, server, /*should_read_data=*/true));
+      }
     }
   }
   if (!wire::contains_server(former.members(), ServerId(server.server_id())) &&

@@ -1,6 +1,5 @@
 // Replacements of a member while the log is being written.
 
-#include "base/io/combinators.h"
 #include "replication/repair/replica_calls.h"
 #include "tests/simulation/storage/copy_verification_test.h"
 
@@ -166,22 +165,28 @@ TEST_F(BusyRebuildTest, LearnerKeepsItsCopyBesideUrgentTransfers) {
 // The transfers share one window, which admits one page at a time on such a device.
 TEST_F(BusyRebuildTest, ExportsDoNotExpireWhileTheirPagesWaitForTheWindow) {
   std::vector<wire::LogLayout> logs;
-  while (logs.size() < 24) {
+  while (logs.size() < 32) {
     first_host.log = storage.create_log({0, 1, 3});
     if (first_host.log.log_id() % 2 == log.log_id() % 2) {
-      first_host.replicate_record({0, 1}, {.range = {0, 128 * kKiB}, .commit_sequence = Sequence(1)});
+      first_host.replicate_record({0, 1}, {.range = {0, 512 * kKiB}, .commit_sequence = Sequence(1)});
       logs.push_back(first_host.log);
     }
   }
-  storage.get_node(3).get_disk().get_options().sync_latency = 2s;
-  std::vector<Task<Result<>>> transfers;
-  std::deque<repair::ReplicaCaller> callers;
+  storage.get_node(3).get_disk().get_options().bytes_per_second = 32 * kKiB;
+  wire::CatchUpRequest request;
+  *request.mutable_source() = storage.get_server(0);
   for (const wire::LogLayout& layout : logs) {
-    const repair::ReplicaReplies sources{
-        {storage.get_server(0), storage.probe_replica(0, LogId(layout.log_id()))}};
-    transfers.push_back(callers.emplace_back(pool, layout).catch_up_replica(storage.get_server(3), sources));
+    second_host.log = layout;
+    second_host.node.spawn([&](Runtime&) -> Task<> {
+      std::ignore = co_await second_host.start_call(3, wire::kCatchUp, request);
+    });
+    simulation.run_for(10ms);
   }
-  EXPECT_OK(admin.run(run_all(std::move(transfers))));
+  simulation.run_for(20min);
+  for (const wire::LogLayout& layout : logs) {
+    EXPECT_EQ(storage.probe_replica(3, LogId(layout.log_id())).value().state().last().sequence(), 1U)
+        << "log_id=" << layout.log_id();
+  }
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "base/io/file_util.h"
 #include "protocol/min_epoch.h"
+#include "replication/repair/replica_calls.h"
 #include "tests/simulation/storage/copy_verification_test.h"
 
 namespace handoff::storage {
@@ -32,6 +33,24 @@ TEST_F(RetirementTest, LostExtentThatVersion020StoredIsSalvaged) {
   ASSERT_OK(admin.run(repair::retire_replica(pool, log, storage.get_server(0))));
   EXPECT_FALSE(has_former_replica());
   EXPECT_TRUE(first_host.check_data(3, get_write(1), last));
+}
+
+// Server 0 is to replace its successor, which therefore cannot copy the block.
+TEST_F(RetirementTest, OtherMembersSalvageFromAQuarantinedReplicaThatBlocksARebuild) {
+  replace_last_intact_member();
+  storage.get_node(3).kill();
+  restart_server(0);
+  wire::ProbeRequest rollback_proof;
+  rollback_proof.mutable_witness()->set_durable_counter(1000);
+  const repair::ReplicaCaller caller(pool, log);
+  std::ignore = admin.run(caller.call(storage.get_server(0), wire::kProbe, rollback_proof));
+  simulation.run_for(10s);
+  ASSERT_EQ(storage.probe_replica(0, LogId(log.log_id())).value().status(), wire::LOG_STATUS_QUARANTINED);
+
+  ASSERT_OK(admin.run(
+      repair::retire_replica(pool, log, storage.get_server(0), ServerId(storage.get_server(3).server_id()))));
+  EXPECT_FALSE(has_former_replica());
+  EXPECT_TRUE(first_host.check_data(1, get_write(1), last));
 }
 
 TEST_F(RetirementTest, ReplicaThatMissedAForcedRecoverySavesItsLaterWrites) {
