@@ -381,7 +381,7 @@ Task<wire::MigrationStatus> MigrationManager::poll_source(const Group& group,
 // Reads the ownership log for a source in doubt that cannot. The source decides, because only it knows
 // whether it has revoked its commit and runs the guest.
 Task<> MigrationManager::relay_resumption(const Group& group) {
-  if (co_await authority_.has_committed_resumption(group, MigrationId(group.migration->id()))) {
+  if (co_await authority_.get_reader().has_committed_resumption(group, MigrationId(group.migration->id()))) {
     wire::GetMigrationRequest request;
     request.set_migration_id(group.migration->id());
     request.set_group_id(group.get_id());
@@ -495,7 +495,7 @@ Task<bool> MigrationManager::is_handoff_reported(const Group& group) {
 
 // Whether a host of the migration that is down may have a storage lease, and thus be cut off only from here.
 Task<bool> MigrationManager::has_timed_out_lease_holder(const Group& group) {
-  const auto holders = co_await authority_.list_lease_holders(group);
+  const auto holders = co_await authority_.get_reader().list_lease_holders(group);
   if (!holders) {
     co_return is_transient(holders.error());
   }

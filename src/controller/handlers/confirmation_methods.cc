@@ -7,6 +7,7 @@
 #include "controller/state/group_record.h"
 #include "controller/state/layouts.h"
 #include "controller/storage/stored_volumes.h"
+#include "controller/vm/record_check.h"
 
 namespace handoff::controller {
 namespace {
@@ -175,10 +176,10 @@ Task<Result<bool>> confirm_group(LeadershipTerm& term, std::shared_ptr<Group> gr
     co_return false;
   }
   CO_RETURN_IF_ERROR(check_no_domain_has_disks(term.inventory, *group, evidence));
-  Result<> is_current = co_await term.authority.check_record_is_current(*group, evidence.search);
+  Result<> is_current = co_await check_record_is_current(term.context, term.logs, term.takeover_gate, *group, evidence.search);
   if (!is_current && is_transient(is_current.error())) {
     co_await sleep_until(term.run_leases.get_inherited_end_time());
-    is_current = co_await term.authority.check_record_is_current(*group, evidence.search);
+    is_current = co_await check_record_is_current(term.context, term.logs, term.takeover_gate, *group, evidence.search);
   }
   CO_RETURN_IF_ERROR(is_current);
   if (!is_forced) {

@@ -16,11 +16,6 @@ namespace {
 constexpr Duration kOpenTimeout = 2min;
 // Without any progress of the writeback.
 constexpr Duration kCloseTimeout = 2min;
-// Below the timeout of the API methods. A client can keep writing to other logs while one blocks the flush.
-constexpr Duration kMaxCloseDuration = 55min;
-// How long a close is repeated to an owner that reports, but does not answer.
-constexpr Duration kUnansweredCloseTimeout = 30s;
-constexpr Duration kCloseProgressInterval = 20s;
 constexpr Duration kReacquisitionTimeout = 10s;
 constexpr Duration kReacquisitionPollInterval = 50ms;
 constexpr size_t kMaxStartHostCount = 3;
@@ -117,7 +112,7 @@ Task<std::optional<wire::GroupStatus>> GroupManager::refresh_group(Group& group)
   const bool is_epoch_unconfirmed =
       group.record.has_owner() &&
       (has_outstanding_open(group.record) || !group.record.opening_host().empty()) &&
-      !co_await authority_.has_later_record(group, Epoch(group.record.max_open_epoch()));
+      !co_await authority_.get_reader().has_later_record(group, Epoch(group.record.max_open_epoch()));
   const bool had_owner = group.record.has_owner();
   std::vector<Observation> owners;
   std::optional<wire::GroupStatus> owner_status;
@@ -167,7 +162,7 @@ Task<std::optional<wire::GroupStatus>> GroupManager::refresh_group(Group& group)
       log_warning("closing a stale-epoch copy: {}={} host={} epoch={} current_epoch={}", group.get_kind(),
                   group.get_name(), stale.host_name, stale.status.epoch(), group.record.epoch());
       // No flush of that copy can succeed, so the close must not wait for one before it removes the exports.
-      std::ignore = co_await send_close(group, stale.host_name, kHostCallTimeout, /*discard_if_full=*/true);
+      std::ignore = co_await close_sender_.send_close(group, stale.host_name, kHostCallTimeout, /*discard_if_full=*/true);
     }
   }
   co_return owner_status;
@@ -576,76 +571,9 @@ Task<Result<>> GroupManager::start_vm(Group& group, std::string host_name, Start
   co_return {};
 }
 
-Task<Result<wire::CloseGroupResponse>> GroupManager::send_close(Group& group, std::string host_name,
-                                                                Duration timeout, bool discard_if_full) {
-  wire::CloseGroupRequest request;
-  request.set_group_id(group.get_id());
-  request.set_discard_if_full(discard_if_full);
-  CO_ASSIGN_OR_RETURN(const auto host, inventory_.find_host(host_name));
-  const TimePoint start_time = get_time();
-  TimePoint deadline = start_time + timeout;
-  // When the host last answered, or reported that the close has begun.
-  TimePoint activity_time = start_time;
-  const bool is_owner = host_name == group.record.owner().host();
-  const auto is_silence_too_long = [&] {
-    return get_time() >= std::min(deadline, activity_time) + (is_owner ? kUnansweredCloseTimeout : 0s);
-  };
-  std::map<LogId, wire::Position> positions;
-  for (TimePoint probe_time = start_time + kCloseProgressInterval;;) {
-    const wire::HostStatusId known_status = host->known_status;
-    bool is_answered = false;
-    const auto response =
-        co_await host_client_.call_group(group, host_name, wire::kCloseGroup, request, timeout, &is_answered);
-    if (response) {
-      co_return response;
-    }
-    Error error = response.error();
-    const bool may_give_up = is_answered || is_silence_too_long();
-    if (is_answered) {
-      // The host answers kTimeout while it is still writing back, and when it is ready to begin the close.
-      if (error.code != ErrorCode::kTimeout) {
-        co_return Failure(error);
-      }
-      activity_time = get_time();
-    } else {
-      HostStatusPointer report = co_await host_client_.wait_for_report(host_name, known_status);
-      if (report && may_give_up) {
-        // The first report may have been collected before the request arrived.
-        report = co_await host_client_.wait_for_report(host_name, wire::get_status_id(*report));
-      }
-      if (!report || report->is_restarting()) {
-        co_return Failure(error);
-      }
-      const wire::GroupStatus* status = find_group_status(*report, group.get_id());
-      if (status == nullptr) {
-        co_return {};
-      }
-      if (status->state() == wire::GROUP_STATE_CLOSING) {
-        activity_time = get_time();
-        error.message += "; the disks are still being detached, which the host completes by itself";
-      }
-    }
-    // Only the owner has data to write back.
-    if (is_owner && get_time() >= probe_time) {
-      probe_time = get_time() + kCloseProgressInterval;
-      if (co_await authority_.update_positions(group, positions)) {
-        deadline = std::min(get_time() + timeout, start_time + kMaxCloseDuration);
-      }
-    }
-    if (may_give_up && (is_answered ? get_time() >= deadline : is_silence_too_long())) {
-      co_return Failure(error);
-    }
-    // With late reports, the repetition to a host of version 0.2 would name a status that has expired.
-    if (is_answered && host->known_status_time_ns &&
-        host->command_expiry_time - get_time() < wire::kCommandLifetime / 2) {
-      std::ignore = co_await host_client_.fetch_status(host_name);
-    }
-  }
-}
-
 Task<Result<>> GroupManager::close_on_host(Group& group, std::string host_name, bool discard_if_full) {
   CO_ASSIGN_OR_RETURN(const auto response,
-                      co_await send_close(group, host_name, kCloseTimeout, discard_if_full));
+                      co_await close_sender_.send_close(group, host_name, kCloseTimeout, discard_if_full));
   {
     const auto record = inventory_.edit_record(group);
     if (record->owner().host() == host_name) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/vm/close_sender.h"
 #include "controller/vm/ownership_authority.h"
 
 namespace handoff::controller {
@@ -119,8 +120,6 @@ class GroupManager {
   Task<Result<>> fetch_domain(Group& group);
   Task<Result<>> fetch_stopped_domain(Group& group);
   Result<> record_domain(Group& group, const wire::VmSpec& reported);
-  Task<Result<wire::CloseGroupResponse>> send_close(Group& group, std::string host_name, Duration timeout,
-                                                    bool discard_if_full = false);
   Task<Result<wire::GroupStatus>> send_open(Group& group, std::string host_name, wire::OpenMode mode);
   Task<Result<wire::GroupStatus>> wait_for_open(Group& group, std::shared_ptr<Host> host,
                                                 wire::OpenGroupRequest request);
@@ -134,6 +133,7 @@ class GroupManager {
   HostClient& host_client_;
   OwnershipAuthority& authority_;
   std::function<void(GroupId)> on_vm_lost_;
+  CloseSender close_sender_{inventory_, host_client_, authority_.get_reader()};
 };
 
 }  // namespace handoff::controller

@@ -1,7 +1,6 @@
 #include "controller/vm/ownership_authority.h"
 
 #include "base/common/log.h"
-#include "base/common/names.h"
 #include "base/io/combinators.h"
 #include "controller/state/group_record.h"
 #include "controller/state/layouts.h"
@@ -14,50 +13,6 @@ constexpr Duration kLeaseProbeInterval = 100ms;
 constexpr Duration kStorageTimeout = 30s;
 
 }  // namespace
-
-// A group's owner starts its epoch on every data log before it serves, so the disks show any owner that the
-// record lacks. A disk gets another ownership log only after the deletion of the previous one.
-Task<Result<>> OwnershipAuthority::check_record_is_current(Group& group, const LogSearch& search) {
-  const bool has_log = has_ownership_log(inventory_, group.record) && !is_deletion_started(group);
-  std::vector<LogId> log_ids;
-  for (const std::string& disk_name : group.record.disks()) {
-    const stored::Volume& volume = inventory_.disks.at(disk_name).record.volume();
-    log_ids.push_back(LogId(volume.log_ids(0)));
-    for (const auto& [log_id, log] : search.logs) {
-      if (log.label.has_group() && contains_value(log.label.volume_ids(), volume.id())) {
-        co_return make_error(
-            ErrorCode::kFailedPrecondition,
-            "disk {} may have another owner: {}; 'handoff cluster delete-unrecorded --id {}' "
-            "ends that ownership",
-            disk_name, describe_unrecorded_log(inventory_, log), log_id);
-      }
-    }
-  }
-  if (has_log) {
-    log_ids.push_back(LogId(group.record.ownership_log_id()));
-  }
-  bool has_later_owner = false;
-  for (const LogId log_id : log_ids) {
-    if (co_await has_tombstone(context_, log_id)) {
-      co_return make_error(ErrorCode::kFailedPrecondition, "storage has deleted log {} of {} {}", log_id,
-                           group.get_kind(), group.get_name());
-    }
-    const auto replies = co_await logs_.probe_log(log_id);
-    const Disk* disk = inventory_.find_disk(inventory_.logs.at(log_id).record.disk()).value_or(nullptr);
-    const uint64_t recorded_epoch =
-        std::max(group.record.epoch(), disk != nullptr ? disk->record.released_epoch() : 0);
-    has_later_owner |= !replies || repair::get_max_promised_epoch(*replies) > recorded_epoch;
-  }
-  if (!has_later_owner) {
-    co_return {};
-  }
-  if (!search.completeness) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "{} {} may have an owner that the catalog does not record, and {}", group.get_kind(),
-                         group.get_name(), search.completeness.error().message);
-  }
-  co_return takeover_gate_.check_inherited_run_leases(group);
-}
 
 // No owner can use a disk whose first log cannot regain a quorum.
 Task<Result<>> OwnershipAuthority::check_disks_are_lost(const Group& group, Error probe_error) {
@@ -114,7 +69,7 @@ Task<Result<>> OwnershipAuthority::create_missing_logs(Group& group) {
   co_return co_await logs_.create_logs(std::move(log_ids));
 }
 
-Task<Result<OwnershipAuthority::LeaseState>> OwnershipAuthority::probe_leases(Group& group) {
+Task<Result<LeaseState>> OwnershipAuthority::probe_leases(Group& group) {
   const LogId log_id{group.record.ownership_log_id()};
   if (!has_ownership_log(inventory_, group.record)) {
     co_return LeaseState{.is_detached = true};
@@ -128,37 +83,7 @@ Task<Result<OwnershipAuthority::LeaseState>> OwnershipAuthority::probe_leases(Gr
   }
   CO_RETURN_IF_ERROR(creation);
   CO_RETURN_IF_ERROR(replies);
-  co_return parse_leases(log_id, *replies);
-}
-
-OwnershipAuthority::LeaseState OwnershipAuthority::parse_leases(LogId log_id,
-                                                                const repair::ReplicaReplies& replies) const {
-  LeaseState leases{.promised_epoch = repair::get_max_promised_epoch(replies),
-                    .owner_epoch = repair::get_most_advanced_position(replies).epoch};
-  std::vector<ServerId> expired_server_ids;
-  for (const repair::ReplicaReply& reply : replies) {
-    const wire::ReplicaState& state = reply.response->state();
-    if (reply.get_last_position() == repair::get_most_advanced_position(replies)) {
-      wire::OwnershipRecord ownership;
-      leases.is_detached =
-          ownership.ParseFromString(state.metadata()) && ownership.state() == wire::OWNERSHIP_STATE_DETACHED;
-      leases.is_pinned = ownership.is_pinned();
-      leases.owner_name = ownership.host_name();
-    }
-    if (state.previous_leases_remaining_ns() > 0) {
-      leases.holders.try_emplace("");
-    }
-    if (state.lease_remaining_ns() > 0) {
-      leases.holders[state.holder().host_name()].insert(Incarnation(state.holder().incarnation()));
-    } else {
-      expired_server_ids.push_back(ServerId(reply.server.server_id()));
-    }
-  }
-  leases.is_expired_at_quorum = wire::has_quorum(
-      build_log_layout(inventory_, log_id).membership(), [&](const wire::StorageServer& server) {
-        return contains_value(expired_server_ids, server.server_id());
-      });
-  return leases;
+  co_return reader_.parse_leases(log_id, *replies);
 }
 
 bool OwnershipAuthority::is_deletion_started(const Group& group) const {
@@ -169,62 +94,6 @@ bool OwnershipAuthority::is_deletion_started(const Group& group) const {
 Task<Result<Epoch>> OwnershipAuthority::read_owner_epoch(Group& group) {
   CO_ASSIGN_OR_RETURN(const LeaseState leases, co_await probe_leases(group));
   co_return leases.owner_epoch;
-}
-
-Task<bool> OwnershipAuthority::update_positions(const Group& group,
-                                                std::map<LogId, wire::Position>& positions) {
-  const std::vector<LogId> log_ids = list_data_log_ids(inventory_, group.record);
-  std::vector<Task<Result<repair::ReplicaReplies>>> probes;
-  probes.reserve(log_ids.size());
-  for (const LogId log_id : log_ids) {
-    probes.push_back(logs_.probe_log(log_id));
-  }
-  bool has_risen = false;
-  for (size_t index = 0; const auto& replies : co_await collect_results(std::move(probes))) {
-    const LogId log_id = log_ids[index++];
-    if (replies) {
-      const wire::Position position = repair::get_most_advanced_position(*replies);
-      wire::Position& known_position = positions.try_emplace(log_id, position).first->second;
-      has_risen |= position > known_position;
-      known_position = std::max(known_position, position);
-    }
-  }
-  co_return has_risen;
-}
-
-Task<Result<std::set<std::string>>> OwnershipAuthority::list_lease_holders(const Group& group) {
-  const LogId log_id{group.record.ownership_log_id()};
-  CO_ASSIGN_OR_RETURN(const auto replies, co_await logs_.probe_log(log_id));
-  CO_RETURN_IF_ERROR(logs_.find_live_log(log_id));
-  std::set<std::string> names;
-  for (const auto& [name, incarnations] : parse_leases(log_id, replies).holders) {
-    names.insert(name);
-  }
-  co_return names;
-}
-
-Task<bool> OwnershipAuthority::has_later_record(const Group& group, Epoch epoch) {
-  const LogId log_id{group.record.ownership_log_id()};
-  const auto replies = co_await logs_.probe_log(log_id);
-  const auto is_later = [&](const wire::StorageServer& server) {
-    return std::ranges::any_of(*replies, [&](const repair::ReplicaReply& reply) {
-      return reply.server.server_id() == server.server_id() && reply.get_last_position().epoch > epoch;
-    });
-  };
-  co_return replies&& logs_.find_live_log(log_id) &&
-      wire::has_quorum(build_log_layout(inventory_, log_id).membership(), is_later);
-}
-
-Task<bool> OwnershipAuthority::has_committed_resumption(const Group& group, MigrationId migration_id) {
-  const auto replies = co_await logs_.probe_log(LogId(group.record.ownership_log_id()));
-  co_return replies&& std::ranges::any_of(*replies, [&](const repair::ReplicaReply& reply) {
-    const wire::ReplicaState& state = reply.response->state();
-    wire::OwnershipRecord record;
-    return state.committed().sequence() >= state.last().sequence() &&
-           record.ParseFromString(state.metadata()) && record.migration_id() == migration_id &&
-           record.state() != wire::OWNERSHIP_STATE_PREPARED &&
-           record.state() != wire::OWNERSHIP_STATE_SURRENDERED;
-  });
 }
 
 Task<Result<>> OwnershipAuthority::drop_deleted_log(Group& group) {
@@ -373,7 +242,7 @@ Task<Result<>> OwnershipAuthority::adopt_unknown_detachment(Group& group) {
     co_return {};
   }
   CO_RETURN_IF_ERROR(replies);
-  const LeaseState leases = parse_leases(LogId(record.ownership_log_id()), *replies);
+  const LeaseState leases = reader_.parse_leases(LogId(record.ownership_log_id()), *replies);
   if (!leases.is_detached || leases.owner_epoch < record.epoch()) {
     co_return {};
   }

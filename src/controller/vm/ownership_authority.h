@@ -1,7 +1,6 @@
 #pragma once
 
-#include "controller/storage/log_manager.h"
-#include "controller/storage/unrecorded_logs.h"
+#include "controller/vm/ownership_reader.h"
 #include "controller/vm/takeover_gate.h"
 #include "protocol/limits.h"
 
@@ -34,11 +33,6 @@ class OwnershipAuthority {
   // that, it succeeds only for a disk whose first log is lost.
   Task<Result<>> check_disks_are_unused(Group& group);
 
-  // For a record that may be outdated after a lossy recovery of the catalog. Every other method trusts the
-  // record. Fails if a log of the group is deleted, or if an owner that the record lacks may have one of its
-  // disks through another ownership log, or may still run its guest under an earlier leader's run lease.
-  Task<Result<>> check_record_is_current(Group& group, const LogSearch& search);
-
   // Returns the mode that acquires the group without displacing a live owner. Fails with
   // kFailedPrecondition, naming the owner, if there still is one after `timeout`. It first repeats an
   // interrupted delete_ownership_log.
@@ -57,29 +51,18 @@ class OwnershipAuthority {
   // Returns the epoch of the latest ownership record.
   Task<Result<Epoch>> read_owner_epoch(Group& group);
 
-  // Raises the entries of `positions`, whose key is the log ID, to the ends of the group's data logs that
-  // have a quorum. Returns whether an existing entry has risen.
-  Task<bool> update_positions(const Group& group, std::map<LogId, wire::Position>& positions);
-
   // For an open that a controller of version 0.2 has sent: clears has_unanswered_open once it has expired
   // without fencing the recorded owner.
   Task<> resolve_expired_open(Group& group);
   // Clears is_abandoned if storage shows a detachment whose answer was lost, as in a failover.
   Task<Result<>> adopt_unknown_detachment(Group& group);
 
-  // Returns the names of the holders of live leases. It changes nothing, and needs no lock.
-  Task<Result<std::set<std::string>>> list_lease_holders(const Group& group);
-
-  // Whether a quorum of the ownership log has a record above `epoch`. It needs no lock.
-  Task<bool> has_later_record(const Group& group, Epoch epoch);
-  // Whether storage shows that the destination of that migration has become the owner. It needs no lock.
-  Task<bool> has_committed_resumption(const Group& group, MigrationId migration_id);
-
   // Returns the mode with which force_detachment would acquire the group, or why it may not do so yet.
   Task<Result<wire::OpenMode>> select_detachment_mode(Group& group, GracePeriods grace_periods);
   // Detaches the group in place of an owner that has crashed, which also recovers its logs.
   Task<Result<>> force_detachment(Group& group, GracePeriods grace_periods = GracePeriods::kApply);
 
+  OwnershipReader& get_reader() { return reader_; }
   KnownEnds& get_known_ends() { return logs_.get_known_ends(); }
 
   // Deletes the ownership log, so that no delayed command can acquire the group once its disks belong to
@@ -90,21 +73,9 @@ class OwnershipAuthority {
   Task<Result<>> check_pin(Group& group, std::string host_name);
 
  private:
-  struct LeaseState {
-    bool is_detached = false;
-    bool is_pinned = false;
-    bool is_expired_at_quorum = false;
-    Epoch promised_epoch;
-    Epoch owner_epoch;
-    std::string owner_name;
-    // The holder incarnations of the live leases, by host name. An empty name stands for an unknown holder.
-    std::map<std::string, std::set<Incarnation>> holders;
-  };
-
   Task<Result<>> check_disks_are_lost(const Group& group, Error probe_error);
   bool is_deletion_started(const Group& group) const;
   Task<Result<LeaseState>> probe_leases(Group& group);
-  LeaseState parse_leases(LogId log_id, const repair::ReplicaReplies& replies) const;
   Task<Result<wire::OpenMode>> wait_for_open_mode(Group& group, Duration timeout);
   Task<bool> have_holders_dropped(Group& group, const LeaseState& leases);
   Task<Result<std::unique_ptr<ownership::OwnershipGroup>>> acquire_group(Group& group, wire::OpenMode mode);
@@ -114,6 +85,7 @@ class OwnershipAuthority {
   HostClient& host_client_;
   LogManager& logs_;
   TakeoverGate& takeover_gate_;
+  OwnershipReader reader_{inventory_, logs_};
   TimePoint term_start_time_ = get_time();
 };
 

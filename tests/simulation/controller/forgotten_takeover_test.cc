@@ -43,7 +43,7 @@ TEST_F(ForgottenTakeoverTest, DeposedOwnerDoesNotRegainItsLease) {
   simulation.run_for(15s);
   const auto recovery = call<v1::StorageRecovery>("RecoverStorage", "accepts_data_loss: true");
   ASSERT_GT(recovery.recovered_log_count(), 0);
-  const auto probe = storage.probe_replica(survivor_index, layout.ownership_log().log_id());
+  const auto probe = storage.probe_replica(survivor_index, LogId(layout.ownership_log().log_id()));
   EXPECT_EQ(probe.value().state().promised_epoch(), successor.epoch());
   hosts[0].get_node().thaw();
   simulation.run_for(15s);

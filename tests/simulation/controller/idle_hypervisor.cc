@@ -9,13 +9,24 @@ using hypervisor::VirtualMachine;
 using hypervisor::VmConfig;
 using VmResult = Result<std::unique_ptr<VirtualMachine>>;
 
+wire::VmSpec make_domain_spec(const std::string& name, const GuestTable::Domain& domain) {
+  wire::VmSpec spec;
+  spec.set_name(name);
+  wire::LibvirtDomain& definition = *spec.mutable_qemu()->mutable_domain();
+  definition.set_host_name(domain.host_name);
+  definition.mutable_disks()->Assign(domain.disk_names.begin(), domain.disk_names.end());
+  definition.set_digest(std::hash<std::string>()(definition.SerializeAsString()) | 1);
+  return spec;
+}
+
 class IdleVm : public VirtualMachine {
  public:
   IdleVm(GuestTable& guests, const VmConfig& config, std::string host_name)
       : guests_(guests),
         name_(config.spec.name()),
         guest_{std::move(host_name)},
-        run_deadline_(config.run_deadline) {
+        run_deadline_(config.run_deadline),
+ publish_spec_(config.publish_spec) {
     run_deadline_->set_observer([this] { record_run_deadline(); });
   }
   ~IdleVm() override {
@@ -43,6 +54,20 @@ class IdleVm : public VirtualMachine {
   Task<hypervisor::VmExit> wait_for_exit() override { return guest_.exit.wait(); }
   Task<Result<std::string>> read_console(uint64_t offset) override {
     co_return ("console of " + name_).substr(offset);
+  }
+  Task<Result<wire::ChangeDomainResponse>> change_domain(wire::ChangeDomainRequest request) override {
+    GuestTable::Domain& domain = guests_.domains.at(name_);
+    if (request.release()) {
+      domain.is_unmanaged = true;
+      guest_.exit.set_value({.is_guest_shutdown = true, .reason = "the domain was released"});
+    } else if (request.has_detach_disk()) {
+      domain.disk_names.erase(request.detach_disk());
+    } else if (!request.target().empty()) {
+      CO_RETURN_IF_ERROR(domain.plug_result);
+      domain.disk_names.insert(request.attach_disk());
+    }
+    publish_spec_(make_domain_spec(name_, domain));
+    co_return wire::ChangeDomainResponse();
   }
   Result<std::string> detach() override {
     is_detached_ = true;
@@ -75,6 +100,7 @@ class IdleVm : public VirtualMachine {
   std::string name_;
   GuestTable::RunningGuest guest_;
   std::shared_ptr<hypervisor::RunDeadline> run_deadline_;
+  std::function<void(const wire::VmSpec&)> publish_spec_;
   uint64_t id_ = ++guests_.last_guest_id;
   bool is_detached_ = false;
   std::optional<decltype(GuestTable::running_guests)::iterator> entry_;
@@ -87,8 +113,21 @@ class IdleHypervisor : public hypervisor::Hypervisor {
 
   Task<VmResult> boot_vm(VmConfig config) override {
     CO_ASSIGN_OR_RETURN(auto vm, co_await adopt_vm(config, "0"));
-    ++guests_.boot_counts[config.spec.name()];
+    const auto domain = guests_.domains.find(config.spec.name());
+    const bool was_running = domain != guests_.domains.end() && domain->second.host_name == host_name_ &&
+                             std::exchange(domain->second.is_unmanaged, false);
+    guests_.boot_counts[config.spec.name()] += was_running ? 0 : 1;
     co_return std::move(vm);
+  }
+  Task<Result<wire::InspectDomainResponse>> inspect_domain(wire::InspectDomainRequest request) override {
+    const auto domain = guests_.domains.find(request.name());
+    if (domain == guests_.domains.end() || domain->second.host_name != host_name_) {
+      co_return make_error(ErrorCode::kNotFound, "libvirt has no domain {}", request.name());
+    }
+    wire::InspectDomainResponse response;
+    *response.mutable_spec() = make_domain_spec(request.name(), domain->second);
+    response.set_is_running(domain->second.is_unmanaged);
+    co_return response;
   }
   Task<VmResult> create_incoming_vm(VmConfig config) override {
     if (guests_.broken_host == host_name_) {

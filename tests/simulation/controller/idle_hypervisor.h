@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "host/hypervisor/hypervisor.h"
 #include "tests/support/simulator/simulation.h"
@@ -14,6 +15,18 @@ struct GuestTable {
     Future<hypervisor::VmExit> exit;
   };
 
+  // What the libvirt of host_name has.
+  struct Domain {
+    std::string host_name;
+    // The disks with a device.
+    std::set<std::string> disk_names;
+    // It runs, and no host daemon supervises it.
+    bool is_unmanaged = true;
+    // The result of every attachment of a device.
+    Result<> plug_result;
+  };
+
+  std::map<std::string, Domain> domains;
   // The key is the VM's name.
   std::multimap<std::string, RunningGuest> running_guests;
   std::map<std::string, int> boot_counts;

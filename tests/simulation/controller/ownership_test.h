@@ -34,6 +34,21 @@ class OwnershipTest : public ControllerTest {
     ASSERT_TRUE(simulation.run_until([&] { return exited.is_ready(); }));
   }
 
+  // Also stops the host's clocks.
+  void pause_host(size_t index) {
+    hosts[index].get_node().freeze();
+    hosts[index].get_node().get_clock().set_drift(-999'999);
+  }
+
+  void resume_host(size_t index) {
+    hosts[index].get_node().get_clock().set_drift(0);
+    hosts[index].get_node().thaw();
+  }
+
+  v1::CommandState wait_for_state(const std::string& method_name, Duration timeout = 1min) {
+    return controllers.wait_for_command(method_name, timeout).state();
+  }
+
   void disconnect_from_controllers(const std::vector<Node*>& nodes) {
     topology.partition_nodes(nodes, controllers.get_nodes());
   }

@@ -1,3 +1,4 @@
+#include "controller/state/record_keys.h"
 #include "host/nbd/client.h"
 #include "ownership/ownership_group.h"
 #include "tests/simulation/controller/controller_test.h"
@@ -44,7 +45,7 @@ TEST_F(ResizeTest, RefusesInvalidSizesAndChangesNothing) {
   create_disk();
   EXPECT_TRUE(is_refused("ResizeDisk", format_request(kGiB - 512), kInvalidArgument, "cannot shrink"));
   EXPECT_TRUE(is_refused("ResizeDisk", format_request(kGiB + 1), kInvalidArgument, "multiple of 512"));
-  EXPECT_TRUE(is_refused("ResizeDisk", format_request(kMaxDiskSize + 512), kInvalidArgument, "16TiB"));
+  EXPECT_TRUE(is_refused("ResizeDisk", format_request(kMaxDiskSize + 512), kLimitExceeded, "16TiB"));
   EXPECT_TRUE(is_refused("ResizeDisk", "name: 'missing' size: 512", kNotFound, "missing"));
   call("AttachDisk", "name: 'd' host: 'host-1' mode: ATTACH_MODE_INCOMING");
   EXPECT_TRUE(is_refused("ResizeDisk", format_request(kNewSize), kFailedPrecondition, "host host-1"));
@@ -191,13 +192,42 @@ TEST_F(ResizeTest, HostRefusesALayoutThatPredatesTheResize) {
   hosts[1].get_node().spawn([&](Runtime& runtime) -> Task<> {
     replication::StoragePool pool(runtime, "host-1");
     ownership::OwnershipGroup group(pool, stale_layout);
-    EXPECT_ERROR(co_await group.probe_promised_epoch(), kFailedPrecondition);
+    EXPECT_ERROR(co_await group.probe_promised_epoch({}), kFailedPrecondition);
     EXPECT_ERROR(co_await group.acquire_ownership(wire::OPEN_MODE_ACQUIRE), kFailedPrecondition);
     is_finished = true;
   });
   ASSERT_TRUE(wait_until([&] { return is_finished; }));
   attach_disk();
   EXPECT_OK(write_last_block(2 * kGiB));
+}
+
+TEST_F(ResizeTest, ResizeThatItsOwnerCannotApplyIsPendingAlsoAfterAFailover) {
+  create_disk();
+  attach_disk();
+  simulation.get_topology().partition_nodes({&hosts[0].get_node()}, storage.get_nodes());
+  EXPECT_ERROR(try_call("ResizeDisk", format_request(kNewSize)), kPending);
+  restart_leader();
+  EXPECT_EQ(controllers.wait_for_command("ResizeDisk").state(), v1::COMMAND_STATE_PENDING);
+  simulation.get_topology().heal_partitions();
+  EXPECT_EQ(controllers.wait_for_command("ResizeDisk", 3min).state(), v1::COMMAND_STATE_SUCCEEDED);
+  ASSERT_OK(write_last_block(kNewSize));
+  expect_data_and_delete_disk();
+}
+
+TEST_F(ResizeTest, AddedLogsOfAnAttachedDiskHaveNoKnownEnd) {
+  create_disk();
+  attach_disk();
+  resize_disk();
+  simulation.run_for(15s);
+  int log_count = 0;
+  for (const auto& [key, value] : controllers.get_store().create_backup()) {
+    if (stored::Log log; key.starts_with(controller::format_key_prefix<stored::Log>()) &&
+                         log.ParseFromString(value) && log.disk() == "d") {
+      ++log_count;
+      EXPECT_FALSE(log.has_known_end()) << "log_id=" << log.id();
+    }
+  }
+  EXPECT_EQ(log_count, 8);
 }
 
 class SlowLinkResizeTest : public ResizeTest {

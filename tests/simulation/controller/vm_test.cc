@@ -46,7 +46,7 @@ TEST_F(VmTest, StorageDeniesAHostTheCatalog) {
   const auto catalog =
       std::ranges::find_if(replicas, wire::is_catalog_log_id, &repair::ReplicaSummary::log_id);
   ASSERT_NE(catalog, replicas.end());
-  const uint64_t log_id = catalog->log_id;
+  const LogId log_id = catalog->log_id;
   const uint64_t promised_epoch = get_value(storage.probe_replica(0, log_id)).state().promised_epoch();
   ASSERT_GT(promised_epoch, 0);
   hosts[0].get_node().run([&](Runtime& runtime) -> Task<> {

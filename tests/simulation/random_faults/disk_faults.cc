@@ -134,13 +134,6 @@ Task<> roll_back_without_witness(FaultContext& context, bool keeps_memory) {
   co_await sleep_for(context.random.generate_duration(20s));
   late_peer.restart();
   damage.is_visible = true;
-  // So would a server that the next fault stops for that long, before it has reinstated the others.
-  const bool can_lose_server =
-      context.storage_down_timeout < controller::ControllerOptions().storage_down_timeout;
-  for (const TimePoint deadline = get_time() + kWitnessDuration;
-       can_lose_server && get_time() < deadline && !co_await is_pool_healthy(context.fleet);) {
-    co_await sleep_for(wire::kReportInterval / 4);
-  }
 }
 
 Task<> roll_back_unwitnessed(FaultContext& context) { return roll_back_without_witness(context, false); }
