@@ -176,10 +176,12 @@ Task<Result<bool>> confirm_group(LeadershipTerm& term, std::shared_ptr<Group> gr
     co_return false;
   }
   CO_RETURN_IF_ERROR(check_no_domain_has_disks(term.inventory, *group, evidence));
-  Result<> is_current = co_await check_record_is_current(term.context, term.logs, term.takeover_gate, *group, evidence.search);
+  Result<> is_current =
+      co_await check_record_is_current(term.context, term.logs, term.takeover_gate, *group, evidence.search);
   if (!is_current && is_transient(is_current.error())) {
     co_await sleep_until(term.run_leases.get_inherited_end_time());
-    is_current = co_await check_record_is_current(term.context, term.logs, term.takeover_gate, *group, evidence.search);
+    is_current = co_await check_record_is_current(term.context, term.logs, term.takeover_gate, *group,
+                                                  evidence.search);
   }
   CO_RETURN_IF_ERROR(is_current);
   if (!is_forced) {

@@ -44,8 +44,8 @@ Result<> check_has_no_clone(const UnrecordedLogs& logs, const std::set<uint64_t>
   return {};
 }
 
-// False if a log of the group has permanently lost its quorum. No recovery covers a log without a record, so the
-// owner would wait forever.
+// False if a log of the group has permanently lost its quorum. No recovery covers a log without a record, so
+// the owner would wait forever.
 bool can_flush(const LogSearch& search, GroupId group_id) {
   if (!search.completeness) {
     return true;

@@ -9,9 +9,12 @@ constexpr Duration kCloseProgressInterval = 20s;
 
 }  // namespace
 
-// Returns the state in the last of the next report_count reports. It is unknown if the host is down or restarts.
-Task<CloseSender::ReportedState> CloseSender::wait_for_reported_state(const Group& group, std::string host_name,
-                                                                      wire::HostStatusId known_status, int report_count) {
+// Returns the state in the last of the next report_count reports. It is unknown if the host is down or
+// restarts.
+Task<CloseSender::ReportedState> CloseSender::wait_for_reported_state(const Group& group,
+                                                                      std::string host_name,
+                                                                      wire::HostStatusId known_status,
+                                                                      int report_count) {
   HostStatusPointer report = co_await host_client_.wait_for_report(host_name, known_status);
   while (report && --report_count > 0) {
     report = co_await host_client_.wait_for_report(host_name, wire::get_status_id(*report));
@@ -56,7 +59,8 @@ Task<Result<wire::CloseGroupResponse>> CloseSender::send_close(Group& group, std
           co_return {};
         case ReportedState::kClosing:
           timer.record_activity(get_time());
-          response.error().message += "; the disks are still being detached, which the host completes by itself";
+          response.error().message +=
+              "; the disks are still being detached, which the host completes by itself";
           break;
         case ReportedState::kOpen:
           break;

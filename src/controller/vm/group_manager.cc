@@ -162,7 +162,8 @@ Task<std::optional<wire::GroupStatus>> GroupManager::refresh_group(Group& group)
       log_warning("closing a stale-epoch copy: {}={} host={} epoch={} current_epoch={}", group.get_kind(),
                   group.get_name(), stale.host_name, stale.status.epoch(), group.record.epoch());
       // No flush of that copy can succeed, so the close must not wait for one before it removes the exports.
-      std::ignore = co_await close_sender_.send_close(group, stale.host_name, kHostCallTimeout, /*discard_if_full=*/true);
+      std::ignore = co_await close_sender_.send_close(group, stale.host_name, kHostCallTimeout,
+                                                      /*discard_if_full=*/true);
     }
   }
   co_return owner_status;

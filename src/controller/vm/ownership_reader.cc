@@ -5,8 +5,7 @@
 
 namespace handoff::controller {
 
-LeaseState OwnershipReader::parse_leases(LogId log_id,
-                                                                const repair::ReplicaReplies& replies) const {
+LeaseState OwnershipReader::parse_leases(LogId log_id, const repair::ReplicaReplies& replies) const {
   LeaseState leases{.promised_epoch = repair::get_max_promised_epoch(replies),
                     .owner_epoch = repair::get_most_advanced_position(replies).epoch};
   std::vector<ServerId> expired_server_ids;
@@ -35,8 +34,7 @@ LeaseState OwnershipReader::parse_leases(LogId log_id,
   return leases;
 }
 
-Task<bool> OwnershipReader::update_positions(const Group& group,
-                                                std::map<LogId, wire::Position>& positions) {
+Task<bool> OwnershipReader::update_positions(const Group& group, std::map<LogId, wire::Position>& positions) {
   const std::vector<LogId> log_ids = list_data_log_ids(inventory_, group.record);
   std::vector<Task<Result<repair::ReplicaReplies>>> probes;
   probes.reserve(log_ids.size());

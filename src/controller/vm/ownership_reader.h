@@ -5,16 +5,16 @@
 namespace handoff::controller {
 
 // What the replicas of an ownership log show.
-  struct LeaseState {
-    bool is_detached = false;
-    bool is_pinned = false;
-    bool is_expired_at_quorum = false;
-    Epoch promised_epoch;
-    Epoch owner_epoch;
-    std::string owner_name;
-    // The holder incarnations of the live leases, by host name. An empty name stands for an unknown holder.
-    std::map<std::string, std::set<Incarnation>> holders;
-  };
+struct LeaseState {
+  bool is_detached = false;
+  bool is_pinned = false;
+  bool is_expired_at_quorum = false;
+  Epoch promised_epoch;
+  Epoch owner_epoch;
+  std::string owner_name;
+  // The holder incarnations of the live leases, by host name. An empty name stands for an unknown holder.
+  std::map<std::string, std::set<Incarnation>> holders;
+};
 
 // Reads a group's logs on storage. It changes nothing, and needs no lock.
 class OwnershipReader {

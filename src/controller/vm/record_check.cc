@@ -6,9 +6,13 @@ namespace handoff::controller {
 
 // A group's owner starts its epoch on every data log before it serves, so the disks show any owner that the
 // record lacks. A disk gets another ownership log only after the deletion of the previous one.
-Task<Result<>> check_record_is_current(const TermContext& context, LogManager& logs, const TakeoverGate& takeover_gate, const Group& group, const LogSearch& search) {
+Task<Result<>> check_record_is_current(const TermContext& context, LogManager& logs,
+                                       const TakeoverGate& takeover_gate, const Group& group,
+                                       const LogSearch& search) {
   Inventory& inventory = context.inventory;
-  const bool has_log = has_ownership_log(inventory, group.record) && !inventory.logs.at(LogId(group.record.ownership_log_id())).record.is_deletion_started();
+  const bool has_log =
+      has_ownership_log(inventory, group.record) &&
+      !inventory.logs.at(LogId(group.record.ownership_log_id())).record.is_deletion_started();
   std::vector<LogId> log_ids;
   for (const std::string& disk_name : group.record.disks()) {
     const stored::Volume& volume = inventory.disks.at(disk_name).record.volume();

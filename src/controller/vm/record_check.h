@@ -10,6 +10,8 @@ namespace handoff::controller {
 // record. Fails if a log of the group is deleted, or if an owner that the record lacks may have one of its
 // disks through another ownership log, or may still run its guest under an earlier leader's run lease.
 // Precondition: the caller holds the group's mutex.
-Task<Result<>> check_record_is_current(const TermContext& context, LogManager& logs, const TakeoverGate& takeover_gate, const Group& group, const LogSearch& search);
+Task<Result<>> check_record_is_current(const TermContext& context, LogManager& logs,
+                                       const TakeoverGate& takeover_gate, const Group& group,
+                                       const LogSearch& search);
 
 }  // namespace handoff::controller

@@ -45,7 +45,6 @@ class CommandOutcomeTest : public OwnershipTest {
   wire::MigrationOutcome get_outcome(const v1::Migration& migration) {
     return call<v1::Migration>("GetMigration", fmt::format("id: {}", migration.id())).status().outcome();
   }
-
 };
 
 TEST_F(CommandOutcomeTest, SupersededIncomingAttachmentCreatesNoExport) {

@@ -1,6 +1,7 @@
 // The commands on adopted domains succeed, are rejected without an effect, or are pending.
 
 #include "tests/simulation/controller/ownership_test.h"
+#include "tests/simulation/controller/separate_catalog_test.h"
 
 namespace handoff::sim {
 namespace {
@@ -37,8 +38,9 @@ class DomainAdoptionTest : public OwnershipTest {
   // Pauses host-0 once the command has a claim, so that its first request waits in the host's socket.
   void start_unanswered_command(const std::string& method_name, const std::string& request_text) {
     start_call(method_name, request_text);
-    wait_for_record<stored::Command>(
-        [&](const stored::Command& command) { return command.status().method() == method_name && command.has_claim(); });
+    wait_for_record<stored::Command>([&](const stored::Command& command) {
+      return command.status().method() == method_name && command.has_claim();
+    });
     pause_host(0);
   }
 
@@ -80,11 +82,16 @@ class DomainCommandTest : public DomainAdoptionTest {
 TEST_F(DomainCommandTest, CommandsAreRejectedWhileTheCatalogIsReadOnly) {
   storage.get_node(0).kill();
   storage.get_node(1).kill();
-  for (const auto& [method_name, request_text] : std::map<std::string, std::string>{
-           {"AdoptVm", kAdoptRequest}, {"ReleaseVm", "name: 'linux'"}, {"AttachVmDisk", kPlugRequest},
-           {"DetachVmDisk", kUnplugRequest}, {"SetVmAntiAffinity", "name: 'linux' groups: 'g'"},
-           {"ResizeDisk", "name: 'data' size: 2097152"}, {"CreateImage", "name: 'copy' disk: 'data'"}}) {
-    EXPECT_TRUE(is_refused(method_name, request_text, kFailedPrecondition, "the catalog is read-only")) << method_name;
+  for (const auto& [method_name, request_text] :
+       std::map<std::string, std::string>{{"AdoptVm", kAdoptRequest},
+                                          {"ReleaseVm", "name: 'linux'"},
+                                          {"AttachVmDisk", kPlugRequest},
+                                          {"DetachVmDisk", kUnplugRequest},
+                                          {"SetVmAntiAffinity", "name: 'linux' groups: 'g'"},
+                                          {"ResizeDisk", "name: 'data' size: 2097152"},
+                                          {"CreateImage", "name: 'copy' disk: 'data'"}}) {
+    EXPECT_TRUE(is_refused(method_name, request_text, kFailedPrecondition, "the catalog is read-only"))
+        << method_name;
   }
   EXPECT_OK(try_call("ListAuditEvents"));
   EXPECT_OK(try_call("GetLoadHistory"));
@@ -94,7 +101,8 @@ TEST_F(DomainCommandTest, CommandsAreRejectedWhileTheCatalogIsReadOnly) {
 TEST_F(DomainCommandTest, KnownEndIsClearedNoLaterThanTheVmGetsTheDisk) {
   ASSERT_TRUE(has_known_end());
   start_call("AttachVmDisk", kPlugRequest);
-  wait_for_record<stored::Group>([](const stored::Group& group) { return group.has_vm() && !group.disks().empty(); });
+  wait_for_record<stored::Group>(
+      [](const stored::Group& group) { return group.has_vm() && !group.disks().empty(); });
   EXPECT_FALSE(has_known_end());
   ASSERT_EQ(wait_for_state("AttachVmDisk"), v1::COMMAND_STATE_SUCCEEDED);
   EXPECT_FALSE(wait_until([&] { return has_known_end(); }, 15s));
@@ -116,10 +124,13 @@ TEST_F(DomainCommandTest, DetachedDiskContinuesAfterAPowerLossThatOneServerDoesN
   ASSERT_OK(write_disk(get_owner("data"), 0, sector));
   call("DetachVmDisk", kUnplugRequest);
   simulation.run_for(2s);
-  std::ranges::for_each(storage.get_nodes(), &Node::cut_power);
+  for (Node* node : storage.get_nodes()) {
+    node->cut_power();
+  }
   storage.restart_server(0);
   storage.restart_server(1);
-  ASSERT_TRUE(wait_until([&] { return try_call("AttachDisk", "name: 'data' host: 'host-1'").has_value(); }, 3min));
+  ASSERT_TRUE(
+      wait_until([&] { return try_call("AttachDisk", "name: 'data' host: 'host-1'").has_value(); }, 3min));
   EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, sector}}));
 }
 
@@ -151,8 +162,10 @@ TEST_F(DomainCommandTest, TimeoutOfLibvirtIsPendingAndExcludesOtherChanges) {
   call("CreateDisk", "name: 'other' size: 4096");
   domain.plug_result = make_error(kTimeout, "libvirtd has not answered");
   EXPECT_ERROR(try_call("AttachVmDisk", kPlugRequest), kPending);
-  EXPECT_TRUE(is_refused("AttachVmDisk", "name: 'linux' disk: 'other'", kFailedPrecondition, "pending AttachVmDisk"));
-  EXPECT_TRUE(is_refused("ResizeDisk", "name: 'data' size: 2097152", kFailedPrecondition, "pending AttachVmDisk"));
+  EXPECT_TRUE(
+      is_refused("AttachVmDisk", "name: 'linux' disk: 'other'", kFailedPrecondition, "pending AttachVmDisk"));
+  EXPECT_TRUE(
+      is_refused("ResizeDisk", "name: 'data' size: 2097152", kFailedPrecondition, "pending AttachVmDisk"));
   EXPECT_TRUE(is_refused("ReleaseVm", "name: 'linux'", kFailedPrecondition, "pending AttachVmDisk"));
   restart_leader();
   domain.plug_result = {};
@@ -178,12 +191,14 @@ TEST_F(DomainCommandTest, ChangesHaveTheirOutcomeWheneverTheLeaderCrashes) {
       const std::string request_text = is_attachment ? kPlugRequest : kUnplugRequest;
       const uint64_t command_id = call<v1::Leader>("CheckLeader").command_id();
       simulation.get_default_node().spawn([&](Runtime&) -> Task<> {
-        std::ignore = co_await controllers.call_leader(method_name, {encode_request(method_name, request_text)}, command_id);
+        std::ignore = co_await controllers.call_leader(
+            method_name, {encode_request(method_name, request_text)}, command_id);
       });
       simulation.run_for(delay);
       restart_leader();
       simulation.run_for(10s);
-      const auto state = call<v1::Command>("GetCommand", fmt::format("id: {} wait_ns: 60000000000", command_id)).state();
+      const auto state =
+          call<v1::Command>("GetCommand", fmt::format("id: {} wait_ns: 60000000000", command_id)).state();
       ASSERT_NE(state, v1::COMMAND_STATE_PENDING);
       const bool has_disk = (state == v1::COMMAND_STATE_SUCCEEDED) == is_attachment;
       ASSERT_EQ(domain.disk_names.contains("data"), has_disk);
@@ -248,7 +263,8 @@ TEST_F(DomainCommandTest, WaitForTheLockHasATimeout) {
   topology.partition_nodes({&hosts[0].get_node()}, storage.get_nodes());
   start_call("StopVm", "name: 'linux'");
   simulation.run_for(1s);
-  EXPECT_TRUE(is_refused("SetVmAntiAffinity", "name: 'linux' groups: 'g'", kFailedPrecondition, "still busy"));
+  EXPECT_TRUE(
+      is_refused("SetVmAntiAffinity", "name: 'linux' groups: 'g'", kFailedPrecondition, "still busy"));
   EXPECT_TRUE(is_refused("CreateImage", "name: 'copy' disk: 'data'", kFailedPrecondition, "still busy"));
   EXPECT_TRUE(is_refused("DetachVmDisk", kUnplugRequest, kFailedPrecondition, "starting or stopping"));
   topology.heal_partitions();
@@ -272,7 +288,28 @@ TEST_F(DomainCommandTest, AuditEventOfAPendingCommandGetsItsOutcomeAfterAFailove
   restart_leader();
   call("DetachVmDisk", kUnplugRequest);
   EXPECT_ERROR(try_call("DetachVmDisk", kUnplugRequest), kNotFound);
-  EXPECT_THAT(list_outcomes(), ElementsAre("AdoptVm succeeded", "AttachVmDisk superseded", "DetachVmDisk succeeded", "DetachVmDisk failed"));
+  EXPECT_THAT(list_outcomes(), ElementsAre("AdoptVm succeeded", "AttachVmDisk superseded",
+                                           "DetachVmDisk succeeded", "DetachVmDisk failed"));
+}
+
+class LostPlugTest : public SeparateCatalogTest {
+ protected:
+  LostPlugTest() : SeparateCatalogTest(3, 3) {}
+};
+
+TEST_F(LostPlugTest, DiskIsNotConfirmedWhileADomainWhoseRecordLacksItRuns) {
+  guests.domains["linux"].host_name = "host-0";
+  call("AdoptVm", kAdoptRequest);
+  create_disk_on("data", {0, 1, 2});
+  simulation.run_for(2s);
+  const Backup backup = create_backup();
+  call("AttachVmDisk", kUnplugRequest);
+  ASSERT_NO_FATAL_FAILURE(lose_catalog(backup));
+  EXPECT_THAT(confirm_records(), testing::HasSubstr("the running vm linux has disk data"));
+  EXPECT_FALSE(try_call("DeleteDisk", "name: 'data'"));
+  call("StopVm", "name: 'linux'");
+  EXPECT_EQ(confirm_records(), "");
+  call("AttachDisk", "name: 'data' host: 'host-1'");
 }
 
 }  // namespace

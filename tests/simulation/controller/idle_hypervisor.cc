@@ -26,7 +26,7 @@ class IdleVm : public VirtualMachine {
         name_(config.spec.name()),
         guest_{std::move(host_name)},
         run_deadline_(config.run_deadline),
- publish_spec_(config.publish_spec) {
+        publish_spec_(config.publish_spec) {
     run_deadline_->set_observer([this] { record_run_deadline(); });
   }
   ~IdleVm() override {

@@ -171,10 +171,16 @@ TEST_F(ResizedVolumeTest, RecordThatPredatesTheResizeTruncatesNoExportAndNoImage
   ASSERT_EQ(get_disk().size(), kGiB);
   EXPECT_TRUE(export_volume(format_volume_request()) == expected_chunks);
 
-  const std::string refusals = confirm_records();
-  SCOPED_TRACE(refusals);
-  EXPECT_TRUE(is_refused("ExportVolume", "disk: 'root'", ErrorCode::kFailedPrecondition, "volume ID"));
+  EXPECT_FALSE(try_call("ExportVolume", "disk: 'root'"));
   EXPECT_FALSE(create_image());
+
+  ASSERT_EQ(confirm_records(), "");
+  EXPECT_EQ(get_disk().size(), kNewSize);
+  EXPECT_TRUE(export_volume("disk: 'root'") == expected_chunks);
+  ASSERT_OK(write_disk(attach_disk("root"), kNewSize - kBlockSize,
+                       expected_chunks[kNewSize - kBlockSize] = std::string(kBlockSize, 'z')));
+  EXPECT_TRUE(export_volume("disk: 'root'") == expected_chunks);
+  EXPECT_EQ(call<v1::StoredVolumeList>("ListUnrecordedVolumes").volumes_size(), 0);
 }
 
 }  // namespace

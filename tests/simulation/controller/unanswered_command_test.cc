@@ -89,10 +89,6 @@ class UnansweredCommandTest : public OwnershipTest {
     expect_running("web", 1);
   }
 
-  v1::CommandState wait_for_state(const std::string& method_name, Duration timeout = 1min) {
-    return controllers.wait_for_command(method_name, timeout).state();
-  }
-
   // The latest detachment must have an outcome that matches the answer, and whether `attachment` still works.
   void expect_truthful_detachment(const Result<wire::Empty>& answer, const v1::Attachment& attachment) {
     const bool is_rejected = !answer && answer.error().code != ErrorCode::kPending;

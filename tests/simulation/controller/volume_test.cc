@@ -146,6 +146,36 @@ TEST_F(VolumeTest, AttachmentDuringTheCopyLeavesNoImage) {
   EXPECT_TRUE(wait_until([&] { return count_replicas(0) == replica_count; }));
 }
 
+TEST_F(VolumeTest, OutcomeOfAnImageCreationMatchesItsEffectWheneverTheLeaderCrashes) {
+  ASSERT_OK(write_disk(create_attached_disk(), 0, block));
+  call("DetachDisk", "name: 'd'");
+  std::set<v1::CommandState> states;
+  for (Duration delay = 0ms; delay < 30ms; delay += 1ms) {
+    const uint64_t command_id = call<v1::Leader>("CheckLeader").command_id();
+    simulation.get_default_node().spawn([&](Runtime&) -> Task<> {
+      std::ignore = co_await controllers.call_leader(
+          "CreateImage", {encode_request("CreateImage", "name: 'copy' disk: 'd'")}, command_id);
+    });
+    simulation.run_for(delay);
+    restart_leader();
+    simulation.run_for(10s);
+    const auto command =
+        call<v1::Command>("GetCommand", fmt::format("id: {} wait_ns: 60000000000", command_id));
+    states.insert(command.state());
+    ASSERT_EQ(try_call("GetImage", "name: 'copy'").has_value(),
+              command.state() == v1::COMMAND_STATE_SUCCEEDED)
+        << "delay_ns=" << delay.count();
+    if (command.state() == v1::COMMAND_STATE_SUCCEEDED) {
+      v1::CreateImageProgress response;
+      ASSERT_TRUE(response.ParseFromString(command.response()));
+      EXPECT_EQ(response.image().name(), "copy");
+      EXPECT_EQ(export_volume("image: 'copy'"), (Chunks{{0, block}}));
+      call("DeleteImage", "name: 'copy'");
+    }
+  }
+  EXPECT_EQ(states, (std::set{v1::COMMAND_STATE_SUCCEEDED, v1::COMMAND_STATE_REJECTED}));
+}
+
 TEST_F(VolumeTest, FailedImportLeavesNothing) {
   auto truncated = encode_import("base", kMiB, {{0, block}});
   truncated.pop_back();
