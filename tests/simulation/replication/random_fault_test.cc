@@ -89,11 +89,22 @@ class RandomFaultRun : ReplicationCluster {
                                                            : wire::OPEN_MODE_TAKEOVER_IF_EXPIRED;
       bool is_owner = migration ? co_await receive_group(host, *migration)
                                 : (co_await run_or_cancel(host.group->acquire_ownership(mode))).has_value();
-      event_counts[migration ? "handoff" : "takeover"] += is_owner ? 1 : 0;
+      if (is_owner) {
+        record_acquisition(*host.group, migration ? "handoff" : "takeover");
+      }
       while (is_owner) {
         is_owner = co_await run_guest(*host.group) && (!has_faults_ || co_await send_group(index));
       }
     }
+  }
+
+  // A frozen host can finish an acquisition after later ones, but its lease has expired by then.
+  void record_acquisition(const OwnershipGroup& group, const std::string& event) {
+    ++event_counts[event];
+    if (group.get_epoch() <= max_acquired_epoch_ && group.can_serve()) {
+      violations.insert("a host serves in an outdated epoch");
+    }
+    max_acquired_epoch_ = std::max(max_acquired_epoch_, group.get_epoch());
   }
 
   // Returns whether the group may still be owned.
@@ -167,9 +178,8 @@ class RandomFaultRun : ReplicationCluster {
       co_return is_owner;
     }
     co_await sleep_for(draw_timeout() / 40);
-    const uint64_t acquisition_count = event_counts["handoff"] + event_counts["takeover"];
     const bool is_owner = co_await group.get_source().resolve_in_doubt() == InDoubtOutcome::kReacquired;
-    if (is_owner && event_counts["handoff"] + event_counts["takeover"] != acquisition_count) {
+    if (is_owner && max_acquired_epoch_ > release->epoch()) {
       violations.insert("the source reacquired after another host had served");
     }
     event_counts["reacquisition"] += is_owner ? 1 : 0;
@@ -269,6 +279,7 @@ class RandomFaultRun : ReplicationCluster {
   std::array<Host*, 3> hosts_{&first_host, &second_host, &third_host};
   std::array<Future<Migration>, 3> incoming_;
   std::map<uint64_t, uint64_t> min_versions_;
+  Epoch max_acquired_epoch_;
   uint64_t last_version_ = 0;
   uint64_t last_migration_id_ = 0;
   bool has_faults_ = true;
