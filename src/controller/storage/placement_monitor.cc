@@ -2,13 +2,13 @@
 
 #include "base/common/log.h"
 #include "controller/placement/failure_domains.h"
+#include "controller/storage/unrecorded_logs.h"
 #include "protocol/limits.h"
 #include "replication/repair/repair.h"
 
 namespace handoff::controller {
 namespace {
 
-constexpr size_t kMaxConcurrentListingCount = 16;
 // Bounds the time for which the check occupies the event loop.
 constexpr size_t kLogsPerStep = 64;
 

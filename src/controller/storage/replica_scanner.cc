@@ -8,7 +8,6 @@
 namespace handoff::controller {
 namespace {
 
-constexpr size_t kMaxConcurrentListingCount = 16;
 constexpr Duration kFailedScanInterval = 5s;
 
 }  // namespace

@@ -11,8 +11,6 @@
 namespace handoff::controller {
 namespace {
 
-constexpr size_t kMaxConcurrentListingCount = 16;
-
 Task<Result<>> search_server(const TermContext& context, const StorageServer& server, UnrecordedLogs& logs) {
   CO_ASSIGN_OR_RETURN(const auto listing,
                       co_await repair::list_logs(context.clients, server.get_descriptor()));
@@ -24,7 +22,7 @@ Task<Result<>> search_server(const TermContext& context, const StorageServer& se
   co_return {};
 }
 
-std::string describe_label(const stored::LogLabel& label) {
+std::string format_label(const stored::LogLabel& label) {
   switch (label.parent_case()) {
     case stored::LogLabel::kImage:
       return fmt::format("image {}, volume_id={:016x}", label.image().name(), label.image().volume().id());
@@ -103,7 +101,7 @@ std::string describe_unrecorded_log(const Inventory& inventory, const Unrecorded
     }
   }
   return sanitize_reason(fmt::format("log {} ({}) has no record, and has replicas on {}", log.layout.log_id(),
-                                     describe_label(log.label), fmt::join(names, ", ")));
+                                     format_label(log.label), fmt::join(names, ", ")));
 }
 
 Task<bool> has_tombstone(const TermContext& context, LogId log_id) {

@@ -7,6 +7,9 @@
 
 namespace handoff::controller {
 
+// The number of storage servers that one task asks for their replicas at a time.
+inline constexpr size_t kMaxConcurrentListingCount = 16;
+
 struct UnrecordedLog {
   // With the highest-numbered membership of any replica.
   wire::LogLayout layout;

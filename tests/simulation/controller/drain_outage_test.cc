@@ -5,15 +5,15 @@
 namespace handoff::sim {
 namespace {
 
-constexpr size_t kVmCount = 3;
+constexpr size_t kDrainedVmCount = 3;
 
 class DrainOutageTest : public OwnershipTest {
  protected:
-  DrainOutageTest() { create_vms("host-0", kVmCount); }
+  DrainOutageTest() { create_vms("host-0", kDrainedVmCount); }
 
   void expect_completion_without_reboot(const v1::Drain& drain) {
     EXPECT_EQ(drain.state(), v1::DRAIN_STATE_COMPLETED) << drain.DebugString();
-    for (size_t index = 0; index < kVmCount; ++index) {
+    for (size_t index = 0; index < kDrainedVmCount; ++index) {
       expect_running(fmt::format("host-0.{}", index), 1);
     }
   }
@@ -69,7 +69,7 @@ TEST_F(DrainOutageTest, EndsIfTheSourceNeverReturns) {
   simulation.run_for(1min);
   const v1::Drain drain = wait_for_drain(DrainId(1));
   EXPECT_EQ(drain.state(), v1::DRAIN_STATE_INCOMPLETE);
-  EXPECT_EQ(drain.remaining_vm_count(), kVmCount);
+  EXPECT_EQ(drain.remaining_vm_count(), kDrainedVmCount);
 }
 
 TEST_F(DrainOutageTest, StartsNoMigrationOfAVmThatACrashHasEnded) {

@@ -7,7 +7,7 @@ namespace handoff::sim {
 namespace {
 
 // The disk then has three logs.
-constexpr uint64_t kNewSize = 70 * kGiB;
+constexpr uint64_t kResizedSize = 70 * kGiB;
 
 // Servers 0 to 2 have every log of a volume. The disk "root" has 1 GiB, of which the first block is written.
 class ResizedVolumeTest : public SeparateCatalogTest {
@@ -21,13 +21,13 @@ class ResizedVolumeTest : public SeparateCatalogTest {
   std::string format_volume_request() {
     return fmt::format("volume_id: {}", get_disk().layout().disks(0).overlay().volume_id());
   }
-  void resize_disk() { call("ResizeDisk", fmt::format("name: 'root' size: {}", kNewSize)); }
+  void resize_disk() { call("ResizeDisk", fmt::format("name: 'root' size: {}", kResizedSize)); }
   // Resizes the attached disk, and writes its last block.
   void resize_and_write() {
     const v1::Attachment owner = attach_disk("root");
     resize_disk();
-    ASSERT_OK(write_disk(owner, kNewSize - kBlockSize,
-                         expected_chunks[kNewSize - kBlockSize] = std::string(kBlockSize, 'z')));
+    ASSERT_OK(write_disk(owner, kResizedSize - kBlockSize,
+                         expected_chunks[kResizedSize - kBlockSize] = std::string(kBlockSize, 'z')));
   }
   Result<SimulatedControllers::Messages> create_image() {
     return simulation.run(
@@ -70,8 +70,8 @@ TEST_F(ResizedVolumeTest, RollbackOfAnAddedLogIsNotTakenForItsEnd) {
   storage.get_node(1).cut_power();
   simulation.run_for(1s);
   const DiskSnapshot snapshot = storage.get_node(0).get_disk().take_snapshot();
-  ASSERT_OK(write_disk(owner, kNewSize - kBlockSize,
-                       expected_chunks[kNewSize - kBlockSize] = std::string(kBlockSize, 'z')));
+  ASSERT_OK(write_disk(owner, kResizedSize - kBlockSize,
+                       expected_chunks[kResizedSize - kBlockSize] = std::string(kBlockSize, 'z')));
   hosts[0].get_node().cut_power();
   storage.get_node(0).cut_power();
   storage.get_node(2).cut_power();
@@ -90,8 +90,8 @@ TEST_F(ResizedVolumeTest, DiskThatWasResizedWhileDetachedContinuesOnTwoRebootedS
   resize_disk();
   EXPECT_EQ(count_known_ends(), 3);
   reboot_two_servers();
-  ASSERT_OK(write_disk(attach_disk("root"), kNewSize - kBlockSize,
-                       expected_chunks[kNewSize - kBlockSize] = std::string(kBlockSize, 'z')));
+  ASSERT_OK(write_disk(attach_disk("root"), kResizedSize - kBlockSize,
+                       expected_chunks[kResizedSize - kBlockSize] = std::string(kBlockSize, 'z')));
   EXPECT_TRUE(export_volume("disk: 'root'") == expected_chunks);
 }
 
@@ -102,7 +102,7 @@ TEST_F(ResizedVolumeTest, ImageIsCreatedOnTwoRebootedServersAndKeepsTheKnownEnds
   reboot_two_servers();
   ASSERT_OK(create_image());
   EXPECT_EQ(count_known_ends(), 3);
-  EXPECT_EQ(call<v1::Image>("GetImage", "name: 'copy'").size(), kNewSize);
+  EXPECT_EQ(call<v1::Image>("GetImage", "name: 'copy'").size(), kResizedSize);
   EXPECT_TRUE(export_volume("image: 'copy'") == expected_chunks);
 }
 
@@ -128,7 +128,7 @@ TEST_F(ResizedVolumeTest, ForcedRecoveryKeepsTheSizeTheDataAndTheImage) {
   EXPECT_EQ(recovery.recovered_log_count(), recovery.log_count());
   EXPECT_TRUE(export_volume("image: 'copy'") == expected_chunks);
   EXPECT_TRUE(export_volume("disk: 'root'") == expected_chunks);
-  EXPECT_OK(write_disk(attach_disk("root"), kNewSize - kBlockSize, std::string(kBlockSize, 'y')));
+  EXPECT_OK(write_disk(attach_disk("root"), kResizedSize - kBlockSize, std::string(kBlockSize, 'y')));
 }
 
 TEST_F(ResizedVolumeTest, ForcedRecoveryFromAReplicaThatMissedTheResizeKeepsTheSize) {
@@ -141,8 +141,8 @@ TEST_F(ResizedVolumeTest, ForcedRecoveryFromAReplicaThatMissedTheResizeKeepsTheS
   simulation.run_for(10s);
   const auto recovery = call<v1::StorageRecovery>("RecoverStorage", "accepts_data_loss: true");
   EXPECT_EQ(recovery.recovered_log_count(), recovery.log_count());
-  ASSERT_OK(write_disk(attach_disk("root"), kNewSize - kBlockSize,
-                       expected_chunks[kNewSize - kBlockSize] = std::string(kBlockSize, 'z')));
+  ASSERT_OK(write_disk(attach_disk("root"), kResizedSize - kBlockSize,
+                       expected_chunks[kResizedSize - kBlockSize] = std::string(kBlockSize, 'z')));
   EXPECT_TRUE(export_volume("disk: 'root'") == expected_chunks);
 }
 
@@ -157,8 +157,8 @@ TEST_F(ResizedVolumeTest, DiskWithoutARecordIsListedAndExportedAtItsLatestSize) 
   const std::string request = format_volume_request();
   ASSERT_NO_FATAL_FAILURE(lose_catalog(backup));
 
-  EXPECT_EQ(call<v1::StoredVolumeList>("ListUnrecordedVolumes").volumes().at(0).size(), kNewSize);
-  EXPECT_EQ(call<v1::StoredVolume>("GetVolume", request).size(), kNewSize);
+  EXPECT_EQ(call<v1::StoredVolumeList>("ListUnrecordedVolumes").volumes().at(0).size(), kResizedSize);
+  EXPECT_EQ(call<v1::StoredVolume>("GetVolume", request).size(), kResizedSize);
   EXPECT_TRUE(export_volume(request) == expected_chunks);
 }
 
@@ -175,10 +175,10 @@ TEST_F(ResizedVolumeTest, RecordThatPredatesTheResizeTruncatesNoExportAndNoImage
   EXPECT_FALSE(create_image());
 
   ASSERT_EQ(confirm_records(), "");
-  EXPECT_EQ(get_disk().size(), kNewSize);
+  EXPECT_EQ(get_disk().size(), kResizedSize);
   EXPECT_TRUE(export_volume("disk: 'root'") == expected_chunks);
-  ASSERT_OK(write_disk(attach_disk("root"), kNewSize - kBlockSize,
-                       expected_chunks[kNewSize - kBlockSize] = std::string(kBlockSize, 'z')));
+  ASSERT_OK(write_disk(attach_disk("root"), kResizedSize - kBlockSize,
+                       expected_chunks[kResizedSize - kBlockSize] = std::string(kBlockSize, 'z')));
   EXPECT_TRUE(export_volume("disk: 'root'") == expected_chunks);
   EXPECT_EQ(call<v1::StoredVolumeList>("ListUnrecordedVolumes").volumes_size(), 0);
 }
