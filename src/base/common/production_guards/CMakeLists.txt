@@ -1,0 +1,2 @@
+add_library(handoff_production_guards OBJECT production_guards.cc)
+target_include_directories(handoff_production_guards PRIVATE ${PROJECT_SOURCE_DIR}/src)
