@@ -73,14 +73,12 @@ DrainScheduler::ActiveDrain::ActiveDrain(Inventory& inventory, SharedReservation
     : drain(std::move(activated_drain)), destinations(inventory, reservations, drain->record.request()) {}
 
 DrainScheduler::DrainScheduler(const TermContext& context, HostClient& host_client,
-                               const HostRegistry& host_registry, MigrationManager& migrations,
-                               std::function<void()> on_start_or_end)
+                               const HostRegistry& host_registry, MigrationManager& migrations)
     : context_(context),
       inventory_(context.inventory),
       host_client_(host_client),
       host_registry_(host_registry),
-      migrations_(migrations),
-      on_start_or_end_(std::move(on_start_or_end)) {
+      migrations_(migrations) {
   for (const auto& [drain_id, drain] : inventory_.drains) {
     if (drain->is_active()) {
       activate_drain(drain);
@@ -138,7 +136,7 @@ Result<std::shared_ptr<Drain>> DrainScheduler::start_drain(const v1::DrainReques
            requested_by);
   activate_drain(drain);
   preparer_.notify_drain_started();
-  on_start_or_end_();
+  started_or_ended_.notify_all();
   return drain;
 }
 
@@ -278,7 +276,7 @@ Task<> DrainScheduler::schedule_forever() {
     }
     if (std::erase_if(active_drains_, [](const auto& entry) { return !entry.second.drain->is_active(); }) >
         0) {
-      on_start_or_end_();
+      started_or_ended_.notify_all();
     }
     co_await inventory_.placement_changed.wait_until(
         timers_.empty() ? wake_time : std::min(wake_time, timers_.begin()->first));

@@ -14,9 +14,13 @@ inline constexpr uint32_t kDefaultMaxAttempts = 8;
 // that has the fewest migrations. It examines a host only when that has changed or its timer has expired.
 class DrainScheduler {
  public:
-  // on_start_or_end is called when a drain has started or ended.
   DrainScheduler(const TermContext& context, HostClient& host_client, const HostRegistry& host_registry,
-                 MigrationManager& migrations, std::function<void()> on_start_or_end);
+                 MigrationManager& migrations);
+
+  // `co_await` yields false if no drain starts or ends before `deadline`.
+  [[nodiscard]] Waiter wait_for_start_or_end(TimePoint deadline) {
+    return started_or_ended_.wait_until(deadline);
+  }
 
   // Returns a running drain of the same hosts instead, unless the request has other options.
   // Preconditions: request.hosts exist and are sorted, and the defaults are filled in.
@@ -72,7 +76,7 @@ class DrainScheduler {
   HostClient& host_client_;
   const HostRegistry& host_registry_;
   MigrationManager& migrations_;
-  std::function<void()> on_start_or_end_;
+  Condition started_or_ended_;
   DrainPreparer preparer_{context_, host_client_};
   SharedReservations reservations_;
   TimePoint next_reservation_time_ = TimePoint::min();

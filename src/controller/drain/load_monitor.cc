@@ -13,15 +13,14 @@ constexpr size_t kMaxReturnedSampleCount = 1000;
 }  // namespace
 
 LoadMonitor::LoadMonitor(const TermContext& context, const MigrationManager& migrations,
-                         const DrainScheduler& drains)
+                         DrainScheduler& drains)
     : context_(context), inventory_(context.inventory), migrations_(migrations), drains_(drains) {
   tasks_.spawn(sample_forever());
 }
 
 Task<> LoadMonitor::sample_forever() {
   while (true) {
-    co_await sleep_for(wire::kReportInterval);
-    record_sample();
+    record_sample(co_await drains_.wait_for_start_or_end(get_time() + wire::kReportInterval));
   }
 }
 
@@ -31,9 +30,9 @@ bool LoadMonitor::is_operation_active() const {
          });
 }
 
-void LoadMonitor::record_sample() {
+void LoadMonitor::record_sample(bool has_drain_changed) {
   const bool is_active = is_operation_active();
-  if (is_active) {
+  if (is_active || has_drain_changed) {
     // The nodes report the last load of an operation after its end.
     sampling_end_time_ = get_time() + ReportHistory::kMaxReportGap;
   }

@@ -75,13 +75,14 @@ std::optional<double> estimate_remaining_seconds(const Group& group, const wire:
 
 MigrationManager::MigrationManager(const TermContext& context, HostClient& host_client,
                                    OwnershipAuthority& authority, GroupManager& groups,
-                                   Reconciler& reconciler, EndCallback on_end)
+                                   Reconciler& reconciler, VmHistory& vm_history, EndCallback on_end)
     : context_(context),
       inventory_(context.inventory),
       host_client_(host_client),
       authority_(authority),
       groups_(groups),
       reconciler_(reconciler),
+      vm_history_(vm_history),
       on_end_(std::move(on_end)) {
   for (const auto& [migration_id, migration] : inventory_.migrations) {
     if (!is_pending(*migration)) {
@@ -628,6 +629,7 @@ void MigrationManager::finish_migration(Group& group, wire::MigrationStatus stat
     unanswered_ids_[migration->source_host()].emplace(migration->id());
   }
   failure_confirmer_.start_confirmation(migration);
+  vm_history_.record_migration_end(*migration);
   on_end_(*migration);
 }
 

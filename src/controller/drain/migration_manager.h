@@ -2,6 +2,7 @@
 
 #include "base/metrics/histogram.h"
 #include "controller/drain/failure_confirmer.h"
+#include "controller/history/vm_history.h"
 #include "controller/host/reconciler.h"
 #include "protocol/external_migration.pb.h"
 
@@ -26,7 +27,7 @@ class MigrationManager {
   using EndCallback = std::function<void(const v1::Migration&)>;
 
   MigrationManager(const TermContext& context, HostClient& host_client, OwnershipAuthority& authority,
-                   GroupManager& groups, Reconciler& reconciler, EndCallback on_end);
+                   GroupManager& groups, Reconciler& reconciler, VmHistory& vm_history, EndCallback on_end);
 
   // `prototype` provides destination_host, drain_id, attempt and requested_by.
   // Precondition: the group has no migration, and no other operation holds its lock.
@@ -92,6 +93,7 @@ class MigrationManager {
   OwnershipAuthority& authority_;
   GroupManager& groups_;
   Reconciler& reconciler_;
+  VmHistory& vm_history_;
   EndCallback on_end_;
   MigrationStatistics statistics_;
   // Whether this term has started a migration.

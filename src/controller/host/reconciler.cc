@@ -36,6 +36,15 @@ Reconciler::Reconciler(const TermContext& context, GroupManager& groups, Unrecor
       request_reconciliation(group->get_id());
     }
   }
+  tasks_.spawn(reconcile_lost_vms_forever());
+}
+
+Task<> Reconciler::reconcile_lost_vms_forever() {
+  while (true) {
+    for (const GroupId group_id : co_await groups_.wait_for_lost_vms()) {
+      request_reconciliation(group_id);
+    }
+  }
 }
 
 void Reconciler::compare_report(Host& host, const wire::HostStatus& status) {

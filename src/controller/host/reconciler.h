@@ -19,6 +19,7 @@ class Reconciler {
   void request_reconciliation(GroupId group_id) { reconciliations_.enqueue(group_id); }
 
  private:
+  Task<> reconcile_lost_vms_forever();
   void handle_conflict(Group& group, const Host& host);
   Task<Result<>> reconcile_group(GroupId group_id);
   Task<Result<>> reconcile_vm(Group& group);
@@ -28,6 +29,7 @@ class Reconciler {
   UnrecordedGroups& unrecorded_groups_;
   LayoutPublisher& layout_publisher_;
   WorkQueue<GroupId> reconciliations_;
+  TaskScope tasks_;
 };
 
 }  // namespace handoff::controller

@@ -41,6 +41,8 @@ struct LeadershipTerm {
   replication::StoragePool storage_pool;
   const TermContext context;
 
+  // Each component uses only those before it, except through the callbacks. No constructor or destructor may
+  // call one of those, because its target does not exist then.
   CatalogCreator catalog_creator{context, catalog};
   VmHistory vm_history{context};
   HostClient host_client{context};
@@ -60,20 +62,21 @@ struct LeadershipTerm {
   StorageRegistry storage_registry{context, layout_publisher, repair, scanner};
   CatalogRepair catalog_repair{context, logs, repair, storage_registry};
   PlacementMonitor placement_monitor{context, repair};
-  GroupManager groups{context, host_client, authority,
-                      [this](GroupId group_id) { reconciler.request_reconciliation(group_id); }};
+  GroupManager groups{context, host_client, authority};
   DiskResizer resizer{context, logs, authority, groups};
   DeletedLogCleaner deleted_log_cleaner{context, logs, authority, groups};
   UnrecordedGroups unrecorded_groups{context, host_client};
   Reconciler reconciler{context, groups, unrecorded_groups, layout_publisher};
   HostRegistry host_registry{context, host_client, run_leases, takeover_gate, reconciler};
   MigrationManager migrations{
-      context, host_client, authority, groups, reconciler, [this](const v1::Migration& migration) {
-        vm_history.record_migration_end(migration);
-        drains.record_migration_end(migration);
-      }};
-  DrainScheduler drains{context, host_client, host_registry, migrations,
-                        [this] { load_monitor.record_sample(); }};
+      context,
+      host_client,
+      authority,
+      groups,
+      reconciler,
+      vm_history,
+      [this](const v1::Migration& migration) { drains.record_migration_end(migration); }};
+  DrainScheduler drains{context, host_client, host_registry, migrations};
   LoadMonitor load_monitor{context, migrations, drains};
   NameLocks disk_creations;
   NameLocks vm_creations;

@@ -50,13 +50,15 @@ GroupLock::~GroupLock() {
   }
 }
 
-GroupManager::GroupManager(const TermContext& context, HostClient& host_client, OwnershipAuthority& authority,
-                           std::function<void(GroupId)> on_vm_lost)
-    : context_(context),
-      inventory_(context.inventory),
-      host_client_(host_client),
-      authority_(authority),
-      on_vm_lost_(std::move(on_vm_lost)) {}
+GroupManager::GroupManager(const TermContext& context, HostClient& host_client, OwnershipAuthority& authority)
+    : context_(context), inventory_(context.inventory), host_client_(host_client), authority_(authority) {}
+
+Task<std::vector<GroupId>> GroupManager::wait_for_lost_vms() {
+  while (lost_vm_ids_.empty()) {
+    co_await vm_lost_.wait();
+  }
+  co_return std::exchange(lost_vm_ids_, {});
+}
 
 Task<Result<GroupLock>> GroupManager::acquire_lock(std::shared_ptr<Group> group) {
   GroupLock lock(inventory_, authority_.get_known_ends(), group, co_await group->mutex.acquire());
@@ -153,7 +155,8 @@ Task<std::optional<wire::GroupStatus>> GroupManager::refresh_group(Group& group)
     }
   }
   if (had_owner && !group.record.has_owner() && group.record.should_run()) {
-    on_vm_lost_(group.get_id());
+    lost_vm_ids_.push_back(group.get_id());
+    vm_lost_.notify_all();
   }
 
   // Storage has fenced these hosts, but one that cannot reach storage does not know it.

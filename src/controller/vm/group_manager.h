@@ -38,10 +38,11 @@ inline void erase_disk_name(stored::Group& record, const std::string& disk_name)
 // Opens and closes groups on hosts. Every method that takes a Group& requires its lock.
 class GroupManager {
  public:
-  // on_vm_lost is called if refresh_group finds that a VM's owner no longer has it. No report shows that
-  // later.
-  GroupManager(const TermContext& context, HostClient& host_client, OwnershipAuthority& authority,
-               std::function<void(GroupId)> on_vm_lost);
+  GroupManager(const TermContext& context, HostClient& host_client, OwnershipAuthority& authority);
+
+  // Returns the VMs whose owner refresh_group has found to lack them since the last call. No report shows
+  // that later.
+  Task<std::vector<GroupId>> wait_for_lost_vms();
 
   // Passes on the error of `group`. Fails with kNotFound if the group is erased during the wait, and with
   // kFailedPrecondition if it is migrating, or still locked after `timeout`.
@@ -132,7 +133,8 @@ class GroupManager {
   Inventory& inventory_;
   HostClient& host_client_;
   OwnershipAuthority& authority_;
-  std::function<void(GroupId)> on_vm_lost_;
+  std::vector<GroupId> lost_vm_ids_;
+  Condition vm_lost_;
   CloseSender close_sender_{inventory_, host_client_, authority_.get_reader()};
 };
 
