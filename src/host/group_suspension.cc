@@ -13,6 +13,11 @@ constexpr Duration kOperationPollInterval = 5ms;
 // For the scalar fields of a SuspendedGroup, and for memberships that grow during the stop.
 constexpr uint64_t kRecordSizeMargin = kKiB;
 
+Task<Result<>> wait_until_detachable(hypervisor::VirtualMachine& vm) {
+  co_await vm.wait_until_detachable();
+  co_return {};
+}
+
 Task<Result<>> prepare_detach(hypervisor::VirtualMachine& vm) {
   co_await vm.prepare_detach();
   co_return {};
@@ -43,6 +48,9 @@ Task<bool> GroupSuspension::run_flush_step() {
     life_cycle_.cancel_operation(kHostStopReason);
     co_await sleep_for(kOperationPollInterval);
   }
+  if (has_surviving_vm()) {
+    std::ignore = co_await vm_calls_.call_vm<void>(wait_until_detachable).wait();
+  }
   while (life_cycle_.has_served() && !co_await attachment_.get_disks().flush()) {
     co_await sleep_for(kFlushRetryInterval);
   }
@@ -56,8 +64,13 @@ Task<bool> GroupSuspension::run_hold_step(TimePoint deadline) {
   if (!life_cycle_.has_served()) {
     co_return true;
   }
-  if (has_surviving_vm() && !co_await vm_calls_.call_vm<void>(prepare_detach).wait_until(deadline)) {
-    co_return false;
+  if (has_surviving_vm()) {
+    const auto prepare_in_time = [deadline](hypervisor::VirtualMachine& vm) {
+      return run_with_timeout(prepare_detach(vm), deadline - get_time(), "pausing the guest");
+    };
+    if (!co_await vm_calls_.call_vm<void>(prepare_in_time).wait()) {
+      co_return false;
+    }
   }
   holds_.add_hold(HoldReason::kHostStop);
   // A write that started before the hold may complete during a flush.

@@ -102,13 +102,25 @@ void HostedGroup::request_disk_change(const DiskChange& change) {
     closing_.revoke_preparation();
     life_cycle_.enter_state(ChangingDisks{change});
     transition_requested_.notify_all();
-  } else if (const Result<> accepted = attachment_.pass_disks_to_vm(); !accepted) {
-    change.result.set_value(Failure(accepted.error()));
   } else {
-    // Since an earlier generation, another owner may have written to the removed disks.
-    change.result.set_value(removed_logs_.generation == change.generation ? removed_logs_.ends
-                                                                          : ownership::FinalPositions());
+    finish_disk_change(change);
   }
+}
+
+void HostedGroup::finish_disk_change(const DiskChange& change) {
+  // Since an earlier generation, another owner may have written to the removed disks.
+  const auto ends =
+      removed_logs_.generation == change.generation ? removed_logs_.ends : ownership::FinalPositions();
+  if (attachment_.get_vm() == nullptr) {
+    return change.result.set_value(ends);
+  }
+  // The VM needs its disks even if a later request has arrived.
+  const auto pass_disks =
+      [this, ends](hypervisor::VirtualMachine& /*vm*/) -> Task<Result<ownership::FinalPositions>> {
+    CO_RETURN_IF_ERROR(co_await attachment_.pass_disks_to_vm());
+    co_return ends;
+  };
+  vm_calls_.change_vm<ownership::FinalPositions>({}, pass_disks, change.result);
 }
 
 Future<Result<wire::CloseGroupResponse>> HostedGroup::request_close() {
@@ -401,7 +413,6 @@ Task<Result<>> HostedGroup::run_disk_change(DiskChange change) {
   removed_logs_ = {change.generation, list_removed_log_ends(previous, change.layout)};
   prepared->disks->get_ownership().update_layout(previous.get_layout());
   attachment_.replace_disks(std::move(prepared->disks));
-  const Result<> accepted = attachment_.pass_disks_to_vm();
   if (const Result<> reacquired =
           co_await reacquire_disks(last_epoch, std::move(checkpoints), prepared->promised_epoch);
       !reacquired) {
@@ -410,8 +421,7 @@ Task<Result<>> HostedGroup::run_disk_change(DiskChange change) {
     co_return reacquired;
   }
   life_cycle_.enter_state(Owned());
-  change.result.set_value(accepted ? Result<ownership::FinalPositions>(removed_logs_.ends)
-                                   : Failure(accepted.error()));
+  finish_disk_change(change);
   co_return {};
 }
 

@@ -103,6 +103,7 @@ class HostedGroup {
   // These two fail if the ownership has ended.
   Task<Result<>> run_outgoing();
   Task<Result<>> run_disk_change(DiskChange change);
+  void finish_disk_change(const DiskChange& change);
   Task<> watch_ownership();
   Task<> watch_vm();
   Task<> cancel_handoff_without_leases();

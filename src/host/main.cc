@@ -120,10 +120,8 @@ Task<Result<>> run_host(daemon::Context& context, HostOptions options, DriverOpt
                       co_await lock_socket_directory(file_system, options,
                                                      std::bind_front(&Drivers::has_running_vms, &drivers)));
   CO_ASSIGN_OR_RETURN(CleanStop clean_stop, co_await read_clean_stop(file_system, options.data_directory));
-  const size_t shard_count = context.get_runtimes().size();
-  CO_RETURN_IF_ERROR(clean_stop.has_settings()
-                         ? check_client_settings(clean_stop, get_client_settings(options, shard_count))
-                         : drivers.check_suspended_vms(clean_stop, shard_count));
+  CO_RETURN_IF_ERROR(
+      check_client_settings(clean_stop, get_client_settings(options, context.get_runtimes().size())));
   CO_RETURN_IF_ERROR(drivers.remove_orphaned_vms(clean_stop));
   CO_RETURN_IF_ERROR(co_await drivers.start_probes());
   Host host(context.get_runtimes(), std::move(options));

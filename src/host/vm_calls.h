@@ -15,10 +15,10 @@ class VmCalls {
   VmCalls(const GroupLifeCycle& life_cycle, attachment::Attachment& attachment, GroupId group_id)
       : life_cycle_(life_cycle), attachment_(attachment), group_id_(group_id) {}
 
-  // The result is kUnavailable if the call is cancelled, or the group is being reopened after a restart.
+  // Returns `result`, which becomes kUnavailable if the call is cancelled, or the group is being reopened
+  // after a restart.
   template <typename T>
-  Future<Result<T>> call_vm(Function<T> function) {
-    Future<Result<T>> result;
+  Future<Result<T>> call_vm(Function<T> function, Future<Result<T>> result = {}) {
     if (life_cycle_.get_reported_state() != wire::GROUP_STATE_OWNED || attachment_.get_vm() == nullptr) {
       result.set_value(make_error(life_cycle_.is_in<group_state::Reopening>()
                                       ? ErrorCode::kUnavailable
@@ -35,15 +35,18 @@ class VmCalls {
     return result;
   }
 
-  // Like call_vm, but after all earlier changes, and only if check_request succeeds then.
+  // Like call_vm, but after all earlier changes, and only if check_request is empty or succeeds then.
   template <typename T>
-  Future<Result<T>> change_vm(std::function<Result<>()> check_request, Function<T> function) {
-    return call_vm<T>([this, check = std::move(check_request),
-                       change = std::move(function)](hypervisor::VirtualMachine& vm) -> Task<Result<T>> {
-      const Semaphore::Permit permit = co_await change_mutex_.acquire();
-      CO_RETURN_IF_ERROR(check());
-      co_return co_await change(vm);
-    });
+  Future<Result<T>> change_vm(std::function<Result<>()> check_request, Function<T> function,
+                              Future<Result<T>> result = {}) {
+    return call_vm<T>(
+        [this, check = std::move(check_request),
+         change = std::move(function)](hypervisor::VirtualMachine& vm) -> Task<Result<T>> {
+          const Semaphore::Permit permit = co_await change_mutex_.acquire();
+          CO_RETURN_IF_ERROR(check ? check() : Result<>());
+          co_return co_await change(vm);
+        },
+        std::move(result));
   }
 
   void cancel_calls() { tasks_.cancel_all(); }

@@ -82,14 +82,9 @@ void Attachment::replace_disks(std::shared_ptr<DiskSet> disks) {
   access_.replace_disks(std::move(disks));
   observe_storage_lease();
   update_exports();
-}
-
-Result<> Attachment::pass_disks_to_vm() {
-  if (!vm_) {
-    return {};
+  if (vm_) {
+    register_hypervisor();
   }
-  register_hypervisor();
-  return vm_->set_disks(exports_);
 }
 
 Attachment::~Attachment() {

@@ -43,8 +43,8 @@ class Attachment {
   Result<> check_removed_disks_are_unused(const wire::GroupLayout& layout) const;
   // Keeps the connections to the disks that both sets have. Precondition: the requests are quiesced.
   void replace_disks(std::shared_ptr<DiskSet> disks);
-  // Must follow replace_disks, and may be repeated. An error means that the VM has not accepted the disks.
-  Result<> pass_disks_to_vm();
+  // Must follow replace_disks, and may be repeated. Precondition: the group has a VM.
+  Task<Result<>> pass_disks_to_vm() { return vm_->set_disks(exports_); }
   // Closes the connections and cancels their requests.
   void remove_exports();
 

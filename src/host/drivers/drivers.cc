@@ -4,7 +4,6 @@
 #include "host/hypervisor/qemu/qemu_driver.h"
 #include "host/hypervisor/qemu/qemu_user.h"
 #include "host/hypervisor/workload/workload_driver.h"
-#include "protocol/methods/migration_methods.h"
 
 namespace handoff::host {
 namespace {
@@ -44,23 +43,6 @@ void declare_driver_options(daemon::OptionSet& set, DriverOptions& options) {
                  std::bind_front(validate_name, "machine type"));
 }
 
-Result<> Drivers::check_suspended_vms(const CleanStop& clean_stop, size_t shard_count) const {
-  for (const SuspendedGroup& group : clean_stop.groups()) {
-    const size_t shard_index =
-        wire::get_group_shard_key(GroupId(group.definition().layout().group_id())) % shard_count;
-    if (group.definition().has_vm() &&
-        !qemu::is_detached_vm_reachable(qemu_directory_, group.detached_vm_state(),
-                                        get_nbd_socket_name(shard_index))) {
-      return make_error(
-          ErrorCode::kFailedPrecondition,
-          "vm {} still runs and uses the sockets of another socket_dir or number of shards; start "
-          "with the previous values, and drain the host before you change them",
-          group.definition().vm().name());
-    }
-  }
-  return {};
-}
-
 bool Drivers::has_running_vms() const { return qemu::has_running_instance(qemu_directory_); }
 
 Result<> Drivers::remove_orphaned_vms(const CleanStop& clean_stop) {
@@ -68,6 +50,11 @@ Result<> Drivers::remove_orphaned_vms(const CleanStop& clean_stop) {
   for (const SuspendedGroup& group : clean_stop.groups()) {
     if (group.definition().has_vm()) {
       RETURN_IF_ERROR(qemu::check_detached_vm_version(group.definition().vm(), group.detached_vm_state()));
+      if (!clean_stop.has_settings() && qemu::is_detached_vm_running(group.detached_vm_state())) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "vm {} still runs, and handoff-host 0.1 suspended it; upgrade to 0.2.0 first",
+                          group.definition().vm().name());
+      }
     }
     detached_states.push_back(group.detached_vm_state());
   }

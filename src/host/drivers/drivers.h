@@ -33,9 +33,6 @@ class Drivers {
     }
   }
 
-  // For a record without settings: fails if its running VMs were started with another socket_dir or
-  // shard_count.
-  Result<> check_suspended_vms(const CleanStop& clean_stop, size_t shard_count) const;
   // Whether a QEMU process of an earlier host process runs.
   bool has_running_vms() const;
   // Kills the VMs of earlier host processes that `clean_stop` does not list, or that cannot be adopted.

@@ -188,13 +188,15 @@ class VirtualMachine {
   // See ReadConsoleResponse.
   virtual uint64_t get_console_id() const { return 0; }
   // Replaces VmConfig::disks.
-  virtual Result<> set_disks(const std::vector<DiskAttachment>& /*disks*/) { return {}; }
+  virtual Task<Result<>> set_disks(std::vector<DiskAttachment> /*disks*/) { co_return {}; }
   virtual Task<Result<wire::ChangeDomainResponse>> change_domain(wire::ChangeDomainRequest /*request*/) {
     co_return make_error(ErrorCode::kFailedPrecondition, "the VM is not an adopted libvirt domain");
   }
   // Precedes a destruction whose cause is not a failure.
   virtual void set_end_cause(EndCause /*cause*/) {}
-  // Precedes detach, while the disks are still served.
+  // The next two precede detach, while the disks are still served. The first may wait for any time while the
+  // guest runs, and undoes an earlier call of the second, which may pause the guest.
+  virtual Task<> wait_until_detachable() { co_return; }
   virtual Task<> prepare_detach() { co_return; }
   // Lets the guest outlive this process, and returns the argument for Hypervisor::adopt_vm.
   // Fails if the driver's guests cannot do that.

@@ -222,12 +222,26 @@ TEST_F(DiskChangeRequestTest, RemovalReturnsTheFinalPositionsOnlyToItsOwnGenerat
     simulation.run_for(1s);
     const repair::ReplicaCaller caller(storage.get_admin_pool(), log);
     for (const wire::StorageServer& server : log.membership().members()) {
-      EXPECT_EQ(
-          wire::decode_position(get_value(run(caller.call(server, wire::kProbe))).state().last_position()),
-          wire::decode_position(response.final_positions(0).position()));
+      EXPECT_EQ(wire::decode_position(get_value(run(caller.call(server, wire::kProbe))).state().last()),
+                wire::decode_position(response.final_positions(0).position()));
     }
   }
   EXPECT_THAT(get_value(replace_disks(3, /*has_third_disk=*/false)).final_positions(), testing::IsEmpty());
+}
+
+// On this platform, two replicas are a quorum only for an owner that has its checkpoints.
+TEST(VirtualDiskChangeTest, ResizeKeepsTheCheckpointsAndNeedsOnlyTwoServers) {
+  TestFleet fleet({.storage = {.platform = wire::PLATFORM_VIRTUAL}});
+  VmOracle& vm = fleet.create_vm(0);
+  fleet.simulation.run_for(1s);
+  fleet.storage.get_node(2).kill();
+  v1::ResizeDiskRequest request;
+  request.set_name(Fleet::get_disk_name(vm, 0));
+  request.set_size(vm.get_disk_size() + kMiB);
+  ASSERT_OK(fleet.run(fleet.call_api("ResizeDisk", request)));
+  EXPECT_TRUE(fleet.is_served_on(vm, fleet.source));
+  EXPECT_EQ(vm.get_boot_count(), 1);
+  EXPECT_OK(fleet.get_verdict());
 }
 
 }  // namespace

@@ -99,10 +99,14 @@ bool InstanceDirectory::has_guest_powered_off() const {
   return first_line.ends_with(kPowerOffTrace);
 }
 
-void InstanceDirectory::kill_process_and_remove_files() const {
+void InstanceDirectory::kill_process() const {
   if (const auto process = find_process()) {
     std::ignore = process->send_signal(SIGKILL);
   }
+}
+
+void InstanceDirectory::kill_process_and_remove_files() const {
+  kill_process();
   remove_files();
 }
 
@@ -117,6 +121,10 @@ void InstanceDirectory::remove_unneeded_files() const {
       has_recorded_process() || (!process && process.error().code == ErrorCode::kNotFound)) {
     remove_files();
   }
+}
+
+void InstanceDirectory::start_removal_of_unneeded_files() const {
+  uring::get_process_workers().enqueue([directory = *this] { directory.remove_unneeded_files(); });
 }
 
 void InstanceDirectory::start_removal() const {

@@ -36,6 +36,7 @@ struct InstanceDirectory {
   std::string read_log_tail() const;
   // Returns whether the shutdown trace shows that the guest powered itself off. It blocks.
   bool has_guest_powered_off() const;
+  void kill_process() const;
   // A QEMU that has not yet locked the PID file exits, because it cannot create its files.
   void kill_process_and_remove_files() const;
   // The same in the background.
@@ -44,6 +45,8 @@ struct InstanceDirectory {
   // For an unsupervised process. While it runs with the PID file of this directory in its arguments, only the
   // marker of set_unsupervised distinguishes it from an orphan, so the files then remain.
   void remove_unneeded_files() const;
+  // The same in the background.
+  void start_removal_of_unneeded_files() const;
 };
 
 }  // namespace handoff::qemu

@@ -165,7 +165,7 @@ class QemuDriver final : public hypervisor::Hypervisor {
     bool has_started = false;
     const ScopeExit remove_unless_started([&] {
       if (!has_started) {
-        directory.remove_files();
+        directory.start_removal_of_unneeded_files();
       }
     });
     auto vm = co_await start(context_, std::move(config), directory);
@@ -267,22 +267,15 @@ std::unique_ptr<hypervisor::Hypervisor> create_driver(Runtime& runtime, Options 
                                       std::move(directory));
 }
 
-bool is_detached_vm_reachable(const std::string& directory, const std::string& detached_state,
-                              const std::string& socket_name) {
+bool is_detached_vm_running(const std::string& detached_state) {
   DetachedState state;
-  const auto arguments =
-      read_arguments({state.ParseFromString(detached_state) ? state.instance_directory() : ""});
-  return !arguments || (state.instance_directory().starts_with(directory + "/") &&
-                        std::ranges::any_of(*arguments, [&](const std::string& argument) {
-                          return argument.find("/" + socket_name) != std::string::npos;
-                        }));
+  return state.ParseFromString(detached_state) &&
+         InstanceDirectory{state.instance_directory()}.find_process();
 }
 
 Result<> check_detached_vm_version(const wire::VmSpec& spec, const std::string& detached_state) {
-  DetachedState state;
   if (spec.qemu().has_domain() || spec.qemu().machine().boot().device_set_version() >= kMinDeviceSetVersion ||
-      !state.ParseFromString(detached_state) ||
-      !InstanceDirectory{state.instance_directory()}.find_process()) {
+      !is_detached_vm_running(detached_state)) {
     return {};
   }
   return make_error(

@@ -14,9 +14,7 @@ std::unique_ptr<hypervisor::Hypervisor> create_driver(Runtime& runtime, Options 
                                                       DetachedProcesses& detached_processes,
                                                       std::string directory);
 
-// False if the VM's process runs, but is not in `directory` or does not use the NBD socket socket_name.
-bool is_detached_vm_reachable(const std::string& directory, const std::string& detached_state,
-                              const std::string& socket_name);
+bool is_detached_vm_running(const std::string& detached_state);
 
 // Fails if the process of a detached VM runs, and this release cannot adopt it.
 Result<> check_detached_vm_version(const wire::VmSpec& spec, const std::string& detached_state);

@@ -279,13 +279,17 @@ void QemuVm::handle_event(const Json& event) {
   const std::string name = get_string(event, "/event");
   log_debug("QEMU event: vm={} event={} status={}", config_.spec.name(), name,
             get_string(event, "/data/status"));
+  if (name == "SHUTDOWN") {
+    shutdown_started_.set_value(true);
+  }
+  // The functions of config_ are invalid by then, and a tunnel delivers the events of the domain's next QEMU.
+  if (is_handed_off_) {
+    return;
+  }
   condition_.handle_event(event);
   track_run_state(name);
   if (name == "JOB_STATUS_CHANGE") {
     handle_job_event();
-  }
-  if (name == "SHUTDOWN") {
-    shutdown_started_.set_value(true);
   }
   if (name == "SHUTDOWN" && get_string(event, "/data/reason") == "guest-shutdown") {
     exit_.set_value(make_guest_shutdown());

@@ -160,6 +160,8 @@ class QemuVm : public hypervisor::VirtualMachine {
   bool has_interrupted_requests_ = false;
   uint64_t interrupt_count_ = 0;
   bool is_detached_ = false;
+  // Set by delay_destruction.
+  bool is_handed_off_ = false;
   // Ends an outgoing migration. It continues if resume times out.
   TaskScope abort_;
   TaskScope tasks_;

@@ -76,6 +76,8 @@ std::optional<Task<>> QemuVm::delay_destruction() {
   if (!is_migrating_externally()) {
     return std::nullopt;
   }
+  is_handed_off_ = true;
+  abort_.cancel_all();
   tasks_.cancel_all();
   process_->restore_priority();
   return [](Future<bool> shutdown_started) -> Task<> {

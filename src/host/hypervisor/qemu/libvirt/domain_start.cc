@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "base/common/scope_exit.h"
+#include "base/process/blocking_call.h"
 #include "host/hypervisor/qemu/libvirt/monitor_tunnel.h"
 #include "host/hypervisor/qemu/libvirt/variable_store.h"
 #include "host/hypervisor/qemu/monitor/monitor_connection.h"
@@ -76,7 +77,8 @@ Task<Result<std::unique_ptr<DomainVm>>> start_process(const DriverContext& conte
   bool has_started = false;
   const ScopeExit kill_unless_started([&] {
     if (!has_started) {
-      directory.kill_process_and_remove_files();
+      directory.kill_process();
+      directory.start_removal();
     }
   });
   CO_ASSIGN_OR_RETURN(xml, rewrite_domain_xml(xml, config, directory, extra_arguments));
@@ -85,8 +87,10 @@ Task<Result<std::unique_ptr<DomainVm>>> start_process(const DriverContext& conte
   } else {
     CO_RETURN_IF_ERROR(co_await call_libvirt(*client, create_domain, xml));
   }
-  auto vm = co_await connect_to_domain(context, std::move(config), directory, std::move(client));
-  has_started = vm.has_value();
+  CO_ASSIGN_OR_RETURN(auto vm,
+                      co_await connect_to_domain(context, std::move(config), directory, std::move(client)));
+  CO_RETURN_IF_ERROR(co_await vm->initialize_disks());
+  has_started = true;
   co_return vm;
 }
 
@@ -111,10 +115,8 @@ Task<Result<wire::InspectDomainResponse>> inspect_domain(const DriverContext& co
 Task<Result<std::unique_ptr<DomainVm>>> connect_to_domain(const DriverContext& context, VmConfig config,
                                                           InstanceDirectory directory,
                                                           std::unique_ptr<Client> client) {
-  const std::vector<hypervisor::DiskAttachment> disks = config.disks;
   auto process = std::make_unique<Process>(directory);
-  CO_RETURN_IF_ERROR(process->adopt(/*is_owned=*/!disks.empty()));
-  CO_RETURN_IF_ERROR(directory.set_unsupervised(disks.empty()));
+  CO_RETURN_IF_ERROR(process->adopt(/*is_owned=*/!config.disks.empty()));
   MonitorConnection connection;
   if (directory.has_recorded_process()) {
     connection =
@@ -125,10 +127,8 @@ Task<Result<std::unique_ptr<DomainVm>>> connect_to_domain(const DriverContext& c
   }
   config.spec.mutable_qemu()->mutable_machine()->mutable_boot();
   config.spec.mutable_qemu()->mutable_domain()->clear_live_xml();
-  auto vm = std::make_unique<DomainVm>(context, std::move(config), std::move(process), std::move(connection),
+  co_return std::make_unique<DomainVm>(context, std::move(config), std::move(process), std::move(connection),
                                        std::move(client));
-  CO_RETURN_IF_ERROR(vm->set_disks(disks));
-  co_return vm;
 }
 
 Task<Result<std::unique_ptr<DomainVm>>> boot_domain(const DriverContext& context, VmConfig config,
@@ -142,11 +142,15 @@ Task<Result<std::unique_ptr<DomainVm>>> boot_domain(const DriverContext& context
   }
   std::unique_ptr<DomainVm> vm;
   if (pid) {
-    CO_RETURN_IF_ERROR(directory.set_unsupervised(true));
-    CO_RETURN_IF_ERROR(directory.record_process(*pid));
+    const auto record_process = [directory, pid]() -> Result<> {
+      RETURN_IF_ERROR(directory.set_unsupervised(true));
+      return directory.record_process(*pid);
+    };
+    CO_RETURN_IF_ERROR(co_await uring::call_on_worker(record_process));
     CO_RETURN_IF_ERROR(co_await call_libvirt(*client, set_marker, domain.uuid(), config.spec.name()));
     CO_ASSIGN_OR_RETURN(
         vm, co_await connect_to_domain(context, std::move(config), directory, context.create_client()));
+    CO_RETURN_IF_ERROR(co_await vm->initialize_disks());
     vm->initialize_adopted({});
   } else {
     CO_ASSIGN_OR_RETURN(std::string xml, co_await call_libvirt(*client, restore_definition, domain,
@@ -196,6 +200,7 @@ Task<Result<std::unique_ptr<DomainVm>>> reattach_domain(const DriverContext& con
   const InstanceDirectory directory{state.instance_directory()};
   CO_ASSIGN_OR_RETURN(
       auto vm, co_await connect_to_domain(context, std::move(config), directory, context.create_client()));
+  CO_RETURN_IF_ERROR(vm->initialize_disks_now());
   vm->initialize_adopted(state);
   vm->start_tracking(state.is_paused_for_restart());
   co_return vm;

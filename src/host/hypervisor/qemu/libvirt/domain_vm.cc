@@ -4,6 +4,7 @@
 
 #include "base/common/log.h"
 #include "base/common/names.h"
+#include "base/process/blocking_call.h"
 
 namespace handoff::qemu {
 namespace {
@@ -18,6 +19,12 @@ constexpr Duration kReconnectInterval = 2ms;
 constexpr Duration kPauseTimeout = 10s;
 // A failed libvirtd delays the restart of a crashed guest by this much.
 constexpr Duration kExitReasonTimeout = 5s;
+
+Result<> prepare_files(const std::optional<QemuUser>& user, const InstanceDirectory& directory,
+                       const std::vector<DiskAttachment>& disks) {
+  RETURN_IF_ERROR(share_disks(user, disks));
+  return directory.set_unsupervised(disks.empty());
+}
 
 }  // namespace
 
@@ -37,9 +44,10 @@ DomainVm::~DomainVm() {
     return;
   }
   if (is_supervised_ || (end_cause_ && !is_released_)) {
-    directory.kill_process_and_remove_files();
+    directory.kill_process();
+    directory.start_removal();
   } else {
-    directory.remove_unneeded_files();
+    directory.start_removal_of_unneeded_files();
   }
   // In an external migration, libvirt's client decides about the definition.
   if (end_cause_ == hypervisor::EndCause::kHandedOff && !is_migrating_externally()) {
@@ -196,16 +204,32 @@ Task<Result<std::string>> DomainVm::read_console(uint64_t /*offset*/) {
                        get_config().spec.name());
 }
 
-Result<> DomainVm::set_disks(const std::vector<DiskAttachment>& disks) {
-  RETURN_IF_ERROR(share_disks(context_.user, disks));
-  if (!exit_.is_ready() && is_supervised_ == disks.empty()) {
-    RETURN_IF_ERROR(get_process().get_directory().set_unsupervised(disks.empty()));
-    RETURN_IF_ERROR(disks.empty() ? get_process().release()
-                                  : get_process().supervise_now(context_.options.supervisor_socket_path,
-                                                                get_config().run_deadline));
-    is_supervised_ = !disks.empty();
+Task<Result<>> DomainVm::set_disks(std::vector<DiskAttachment> disks) {
+  CO_RETURN_IF_ERROR(co_await uring::call_on_worker(
+      std::bind_front(prepare_files, context_.user, get_process().get_directory(), disks)));
+  // While this connection is open, the supervisor runs, and the next one needs no write to the file system.
+  uring::SharedDescriptor connection;
+  if (!is_supervised_ && !disks.empty()) {
+    CO_ASSIGN_OR_RETURN(
+        connection, co_await supervisor::connect_to_supervisor({context_.options.supervisor_socket_path}));
   }
-  get_config().disks = disks;
+  get_config().disks = std::move(disks);
+  co_return update_supervision();
+}
+
+Result<> DomainVm::initialize_disks_now() {
+  RETURN_IF_ERROR(prepare_files(context_.user, get_process().get_directory(), get_config().disks));
+  return update_supervision();
+}
+
+Result<> DomainVm::update_supervision() {
+  const bool needs_supervision = !get_config().disks.empty();
+  if (!exit_.is_ready() && is_supervised_ != needs_supervision) {
+    RETURN_IF_ERROR(needs_supervision ? get_process().supervise_now(context_.options.supervisor_socket_path,
+                                                                    get_config().run_deadline)
+                                      : get_process().release());
+    is_supervised_ = needs_supervision;
+  }
   return {};
 }
 
@@ -257,14 +281,21 @@ bool DomainVm::can_repeat_requests() const {
 }
 
 // A disk that arrived by block copy has kept the error policy of its device.
-Task<> DomainVm::prepare_detach() {
+Task<> DomainVm::wait_until_detachable() {
+  if (std::exchange(is_detach_prepared_, false) && is_paused_for_reconnection_) {
+    std::ignore = co_await reconnect_and_continue();
+  }
   const bool needs_libvirtd = get_process().get_directory().has_recorded_process();
   while (!co_await run_with_timeout(refresh_state(), kPauseTimeout, "reading the domain") && needs_libvirtd &&
          !can_retry_requests() && !has_guest_exited_) {
     log_warning("the stop waits for libvirtd, which must pause a guest: vm={}", get_config().spec.name());
     co_await sleep_for(kRefreshInterval);
   }
+}
+
+Task<> DomainVm::prepare_detach() {
   if (!can_retry_requests()) {
+    is_detach_prepared_ = true;
     std::ignore = co_await pause_for_reconnection(kPauseTimeout);
   }
 }

@@ -39,6 +39,10 @@ class DomainVm final : public QemuVm {
            MonitorConnection monitor_connection, std::unique_ptr<Client> client);
   ~DomainVm() override;
 
+  // A new object needs one of these calls. The second is for a guest whose earlier run deadline must be
+  // replaced before the host's first report, and may block.
+  Task<Result<>> initialize_disks() { return set_disks(get_config().disks); }
+  Result<> initialize_disks_now();
   // Follows initialize_new or initialize_adopted.
   void start_tracking(bool is_paused_for_restart = false);
   // Of an incoming copy: defines the domain on this host once it has resumed.
@@ -50,14 +54,16 @@ class DomainVm final : public QemuVm {
   Task<Result<>> resume() override;
   Task<hypervisor::VmExit> wait_for_exit() override { return exit_.wait(); }
   Task<Result<std::string>> read_console(uint64_t offset) override;
-  Result<> set_disks(const std::vector<hypervisor::DiskAttachment>& disks) override;
+  Task<Result<>> set_disks(std::vector<hypervisor::DiskAttachment> disks) override;
   Task<Result<wire::ChangeDomainResponse>> change_domain(wire::ChangeDomainRequest request) override;
   void set_end_cause(hypervisor::EndCause cause) override { end_cause_ = cause; }
   std::optional<Task<>> delay_destruction() override;
+  Task<> wait_until_detachable() override;
   Task<> prepare_detach() override;
   Result<std::string> detach() override;
 
  private:
+  Result<> update_supervision();
   Task<Result<>> refresh_state();
   // Returns the top block node of each device.
   Task<Result<std::map<std::string, std::string>>> list_active_nodes();
@@ -84,6 +90,7 @@ class DomainVm final : public QemuVm {
   bool needs_definition_ = false;
   bool is_supervised_ = false;
   bool is_paused_for_reconnection_ = false;
+  bool is_detach_prepared_ = false;
   bool is_detached_ = false;
   bool is_released_ = false;
   bool has_guest_exited_ = false;
