@@ -25,11 +25,6 @@ namespace {
 using hypervisor::VirtualMachine;
 using hypervisor::VmConfig;
 
-Result<std::vector<std::string>> read_arguments(const InstanceDirectory& directory) {
-  ASSIGN_OR_RETURN(const uring::ProcessHandle process, directory.find_process());
-  return uring::read_process_arguments(process.get_identity().pid);
-}
-
 class QemuDriver final : public hypervisor::Hypervisor {
  public:
   QemuDriver(Runtime& runtime, Options options, const SupportProbe& probe, BridgeProbe& bridge_probe,
