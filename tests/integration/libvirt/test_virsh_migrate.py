@@ -97,6 +97,27 @@ def test_a_domain_adopted_while_running_migrates_and_keeps_writing_through(clust
     assert guest.wait_for_boot()["recovered_version"] >= synced_version
 
 
+def test_a_domain_that_returns_at_once_can_start_a_block_job(cluster, scratch_directory):
+    """The first stay's VM object lasts up to 5 s, and libvirt gives it the events of the next QEMU."""
+    guest = VirshGuest.start_on_file(cluster, scratch_directory)
+    guest.adopt()
+    guest.move_file_into_handoff()
+    backup_xml_path = scratch_directory / "backup.xml"
+    backup_xml_path.write_text(f"""<domainbackup><disks><disk name='vda' type='file'><driver type='qcow2'/>
+        <target file='{scratch_directory}/backup.qcow2'/></disk></disks></domainbackup>""")
+    host_pid = cluster.get_nodes()["host-0"]["pid"]
+    migration_id = guest.announce_migration()
+    guest.run_migrate("--p2p", "--persistent", "--undefinesource")
+    guest.wait_for_outcome(migration_id, "completed")
+    guest.wait_for_outcome(guest.start_migration("host-0"), "completed")
+    # libvirt knows the domain as running only once QEMU has reported the resume.
+    wait_until(lambda: guest.source.run_virsh("backup-begin", "linux", backup_xml_path,
+                                              exit_code=None).returncode == 0, "the backup starts")
+    guest.assert_runs_on_source()
+    assert cluster.get_nodes()["host-0"]["pid"] == host_pid
+    assert guest.get_vm()["restart_count"] == 0
+
+
 def test_a_generated_domain_migrates_with_its_write_cache_mode(cluster):
     guest = GeneratedVirshGuest(cluster, write_through=1)
     guest.migrate_with_virsh("--p2p")
