@@ -182,7 +182,7 @@ Task<> Host::prepare_suspension(CleanStopWriter& writer) {
     };
     if (const Result<> held = co_await run_all(shards_.call_all(*runtimes_[0], hold_groups)); !held) {
       log_warning("the stop serves the guests again, and waits: cause={:?}", held.error().message);
-      // The operator may have to remove what is in the way. The controller still counts the granted leases.
+      // The operator may have to close the group that blocks the stop. The granted leases remain valid.
       identity_.set_is_restarting(false);
       continue;
     }

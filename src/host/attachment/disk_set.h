@@ -22,7 +22,7 @@ class DiskSet {
   // Returns the sum over all disks, and the duration of their parallel flushes.
   cache::WritebackStatus get_writeback_status() const;
   Task<Result<>> flush();
-  // Writes back, and slows a guest that outruns that, until a short flush would commit the remainder.
+  // Writes back, and throttles a guest that writes faster, until a short flush would commit the remainder.
   Task<Result<>> converge_writeback();
   Task<Result<>> check_free_space();
   Task<Result<>> write_back_early(BandwidthLimiter& limiter);

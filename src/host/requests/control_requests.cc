@@ -93,7 +93,7 @@ Task<Result<wire::CloseGroupResponse>> close_if_present(GroupTable& table, Group
 }
 
 // A close cannot be revoked. It also removes the exports, through which a discard can free space. The caller
-// may be gone after any wait, so only a later request begins the close. kTimeout asks for that request.
+// may disconnect during any wait, so only a later request begins the close. kTimeout asks for that request.
 Task<Result<wire::CloseGroupResponse>> advance_close_preparation(GroupTable& table, HostedGroup& group,
                                                                  GroupId group_id) {
   const TimePoint deadline = get_time() + kPreparationResponseTimeout;

@@ -1,5 +1,6 @@
 """Faults of a host's directories, start and signals, none of which may end a healthy guest."""
 
+import concurrent.futures
 import contextlib
 import errno
 import itertools
@@ -14,6 +15,7 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import LONG_HANDOFF_LIMITS, is_process_stopped
+from harness.domain import DomainGuest, start_libvirt_cluster
 from harness.nbd_client import connect_to_export, write_flushed_data
 from harness.polling import wait_until
 from harness.programs import get_program_path, run_program
@@ -48,15 +50,34 @@ def run_second_host(data_directory, socket_directory):
                        "--socket-dir", socket_directory, exit_code=None)
 
 
+@contextlib.contextmanager
+def mount_socket_directory(cluster, make_file_system):
+    """Restarts host-0, and yields the new file system that is its socket directory."""
+    directory = cluster.find_socket_directory("host-0")
+    cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
+    file_system = make_file_system(directory, size=32 << 20)
+    cluster.start()
+    yield file_system
+    file_system.unmount(is_lazy=True)
+
+
 @pytest.fixture
 def mounted_host(make_file_system, make_cluster):
     """A cluster whose host-0 has one shard, and the file system that is its socket directory."""
     cluster = start_cluster(make_cluster, shard_count=1)
-    directory = cluster.find_socket_directory("host-0")
-    cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
-    file_system = make_file_system(directory, size=32 << 20)
-    yield cluster.start(), file_system
-    file_system.unmount(is_lazy=True)
+    with mount_socket_directory(cluster, make_file_system) as file_system:
+        yield cluster, file_system
+
+
+@pytest.fixture
+def mounted_libvirt_host(make_file_system, make_cluster, make_libvirtd):
+    """Like mounted_host, with a libvirtd for each host."""
+    libvirtds = [make_libvirtd(f"host-{index}") for index in (0, 1)]
+    cluster = start_libvirt_cluster(make_cluster(), libvirtds, "--host-option", "shards=1")
+    with mount_socket_directory(cluster, make_file_system) as file_system:
+        for libvirtd in libvirtds:
+            libvirtd.start()
+        yield cluster, file_system
 
 
 def migrate_guest(cluster):
@@ -218,6 +239,45 @@ def test_a_stalled_directory_blocks_no_migration_and_no_disk(mounted_host):
                    "the source's QEMU has exited")
         write_flushed_data(export, 4096)
     assert cluster.run_json("vm", "show", "idle")["restart_count"] == 0
+
+
+def test_a_stalled_directory_blocks_no_disk_while_a_domain_gets_one_or_leaves(mounted_libvirt_host,
+                                                                              scratch_directory):
+    cluster, file_system = mounted_libvirt_host
+    guest = DomainGuest.start_on_file(cluster, scratch_directory)
+    guest.adopt()
+    export = connect_to_export(cluster.attach_new_disk("data"))
+    cluster.run_json("disk", "create", "added", "--size", "1M")
+    initial_epoch = guest.get_vm()["epoch"]
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        # The first disk makes the host remove a file, and start the supervisor.
+        with file_system.stall_writes():
+            addition = executor.submit(cluster.run_json, "vm", "attach-disk", "linux", "added")
+            wait_until(lambda: guest.get_vm()["epoch"] > initial_epoch, "the host has replaced the disks")
+            write_flushed_data(export, 4096)
+            assert not addition.done()
+        addition.result()
+
+    guest.move_file_into_handoff()
+    with file_system.stall_writes():
+        guest.migrate_to("host-1")
+        write_flushed_data(export, 4096)
+    assert guest.get_vm()["restart_count"] == 0
+
+
+def test_a_guest_that_version_0_1_suspended_is_refused_and_keeps_running(make_cluster):
+    cluster = start_cluster(make_cluster)
+    process = start_guest(cluster)
+    arguments = cluster.read_arguments("host-0")
+    path = Path(dict(argument.partition("=")[::2] for argument in arguments)["--data-dir"]) / "clean-stop"
+    cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
+    record = path.read_bytes()
+    # Renumbers CleanStop.settings, which starts with the boot ID, from 3 to the unknown field 14.
+    boot_id = Path("/proc/sys/kernel/random/boot_id").read_bytes().strip()
+    path.write_bytes(re.sub(rb"\x1a(?=[\x80-\xff]?[\0-\x7f]\n\$" + boot_id + b")", b"\x72", record))
+    assert "upgrade to 0.2.0 first" in run_program("timeout", 30, *arguments, exit_code=1).stderr
+    path.write_bytes(record)
+    assert_guest_survives(cluster, process)
 
 
 def test_a_host_without_a_free_inode_can_be_drained(mounted_host):

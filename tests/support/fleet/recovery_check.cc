@@ -81,7 +81,7 @@ Task<Result<>> run_command(Fleet& fleet, std::string method_name, std::string na
 }
 
 Task<Result<>> check_and_stop_vm(Fleet& fleet, VmOracle& vm, VmRestarts restarts) {
-  // A deletion whose client has gone may still wait for its admission.
+  // A deletion whose client has disconnected may still wait for its admission.
   if (vm.deletions.sent_count > vm.deletions.answered_count) {
     co_await sleep_for(kAdmissionTimeout);
   }
@@ -287,7 +287,7 @@ Task<Result<>> recover_unconfirmed_logs(Fleet& fleet, const DataLossServers& dat
       offline_names.insert(lost_member->server.name());
     }
   }
-  // A damaged shard that a log depends on stays offline until the operator gives up its files.
+  // A damaged shard that a log depends on stays offline until the operator discards its files.
   for (const std::string& name : offline_names) {
     CO_RETURN_IF_ERROR(co_await fleet.call_with_name("DeclareStorageServerLost", name));
   }
