@@ -224,6 +224,8 @@ std::string Admission::describe_excess_delay(Duration extra_budget) const {
 std::string Admission::find_pause_blocking_reason(Duration budget, std::optional<TimePoint> start_time) {
   ownership::OwnershipGroup& ownership = disks_.get_ownership();
   ownership::CommitProbe& probe = ownership.get_commit_probe();
+  // Also without a healthy quorum, because only a record in flight measures a stall.
+  probe.start_measurement();
   const Duration commit_latency = probe.get_commit_latency().current;
   commit_history_.record_wait(commit_latency);
   std::string stalls = describe_stalls(commit_history_, "commits", pause_deadline_);
@@ -240,7 +242,6 @@ std::string Admission::find_pause_blocking_reason(Duration budget, std::optional
   if (!status.blocking_reason.empty()) {
     return "the final flush would fail: " + describe_writeback(status);
   }
-  probe.start_measurement();
   const std::optional<QueueEstimator::Estimate>& queue = queue_estimator_.get_estimate();
   if (!queue) {
     return "the hypervisor has not reported the guest's queued requests";

@@ -405,6 +405,10 @@ TEST(PauseTest, WritebackAndTheHotSetShareTheBandwidthLimit) {
   fleet.create_disk(kDiskName, kGiB, /*has_base_image=*/false);
   DiskClient client = fleet.connect(fleet.attach_disk(fleet.source));
   ASSERT_OK(client.write_blocks(0, 'a', 8 * kMiB / kBlockSize));
+  // The hot set consists of the blocks that have been read.
+  for (uint64_t index = 0; index < 8 * kMiB / kBlockSize; ++index) {
+    ASSERT_OK(client.read_block(index));
+  }
   wire::MigrationOptions options;
   options.set_max_bytes_per_second(kMiB);
   const Duration start_time = fleet.simulation.get_elapsed_time();
