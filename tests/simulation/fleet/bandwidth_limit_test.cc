@@ -13,7 +13,7 @@ class BandwidthLimitTest : public testing::Test, protected TestFleet {
     options_.set_max_bytes_per_second(2 * kMiB);
   }
 
-  // Its memory copy takes 3 s.
+  // Its memory copy alone needs the whole limit for 9.4 s.
   VmOracle& create_writer(size_t queue_depth) {
     VmOracle& vm = create_vm(0, {.has_base_image = false,
                                  .region_size = 8 * kMiB,
@@ -34,6 +34,22 @@ class BandwidthLimitTest : public testing::Test, protected TestFleet {
   wire::MigrationStatus migrate_with_limit(const VmOracle& vm) {
     return finish_migration(
         MigrationId(get_value(run(start_migration(vm, destination.get_name(), options_))).id()));
+  }
+
+  // Runs the source's migration through its phase ADMIT. Returns for how long the admission delayed or paused
+  // the copy.
+  Duration measure_admission_delay() {
+    constexpr Duration kPollInterval = 10ms;
+    wait_for_phase(wire::MIGRATION_PHASE_ADMIT);
+    Duration delay{};
+    for (wire::HostStatus host = fetch_status(source);
+         host.migrations_size() == 1 && host.migrations(0).phase() == wire::MIGRATION_PHASE_ADMIT &&
+         host.migrations(0).outcome() == wire::MIGRATION_OUTCOME_PENDING;
+         host = fetch_status(source)) {
+      delay += host.migrations(0).reason().starts_with("waiting for the hypervisor") ? 0s : kPollInterval;
+      simulation.run_for(kPollInterval);
+    }
+    return delay;
   }
 
   wire::MigrationOptions options_;
@@ -67,9 +83,13 @@ TEST_F(BandwidthLimitTest, ThrottledQueueThatIsTooLongToSaveIsServed) {
 TEST_F(BandwidthLimitTest, ThrottledQueueThatPrecedesTheStopReportDelaysNeitherTheCopyNorThePause) {
   VmOracle& vm = create_writer(/*queue_depth=*/256);
   vm.options.reports_stop_late = true;
-  const wire::MigrationStatus status = migrate_with_limit(vm);
+  const MigrationId migration_id{get_value(run(start_migration(vm, destination.get_name(), options_))).id()};
+  const Duration delay = measure_admission_delay();
+  const wire::MigrationStatus status = finish_migration(migration_id);
   EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_COMPLETED)) << status.reason();
-  EXPECT_LT(to_seconds(Duration(status.phase_durations_ns(wire::MIGRATION_PHASE_ADMIT))), 4);
+  EXPECT_LT(to_seconds(delay), 1);
+  // The copy gets at least half of the limit, which it shares with writeback.
+  EXPECT_LT(to_seconds(Duration(status.phase_durations_ns(wire::MIGRATION_PHASE_ADMIT))), 2 * 9.4);
   EXPECT_LT(to_milliseconds(Duration(status.pause_ns())), 100);
   EXPECT_OK(get_verdict());
 }
