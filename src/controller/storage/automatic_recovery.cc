@@ -37,7 +37,8 @@ Task<bool> AutomaticRecovery::check_wait(LogId log_id) {
 // The server's own declaration ends when it reports no offline shard, which its reset causes at once.
 bool AutomaticRecovery::declare_replicas_lost(const StorageServer& server) {
   bool has_declared = false;
-  for (const LogId log_id : server.log_ids) {
+  // An edit of a log reinserts its ID into server.log_ids.
+  for (const LogId log_id : std::set(server.log_ids)) {
     const auto wait = waits_.find(log_id);
     if (server.state != v1::NODE_STATE_DOWN &&
         (!is_shard_online(server, log_id) ||

@@ -7,6 +7,16 @@
 
 namespace handoff::controller {
 
+RepairQueueKey select_move_queue(const Inventory& inventory, const Log& log, RepairStage stage) {
+  const auto is_catching_up = [&](ServerId server_id) {
+    return contains_value(log.indexed_server_ids, server_id) &&
+           is_shard_online(inventory.servers.at(server_id), log.get_id());
+  };
+  const auto lagging = std::ranges::find_if(log.lagging_server_ids, is_catching_up);
+  return {stage,
+          stage == RepairStage::kRebuild && lagging != log.lagging_server_ids.end() ? *lagging : ServerId()};
+}
+
 LogRepair::LogRepair(const Dependencies& dependencies, LogId log_id, RepairStage stage)
     : dependencies_(dependencies), log_id_(log_id), stage_(stage) {}
 
@@ -221,7 +231,7 @@ Task<Result<>> LogRepair::move_replica(ServerId learner_id) {
     co_return {};
   }
   if (move->stage != stage_) {
-    dependencies_.request_next_stage(log_id_, {move->stage});
+    dependencies_.request_next_stage(log_id_, select_move_queue(inventory_, *log, move->stage));
     co_return {};
   }
   if (learner_id != 0) {
@@ -251,6 +261,7 @@ Task<Result<>> LogRepair::move_replica(ServerId learner_id) {
       std::bind_front(&LogRepair::salvage_from_failed_learner, this, destination.get_id()),
       std::bind_front(read_quorum_evidence, std::cref(context_))));
   moves_.erase_history(log_id_);
+  moves_.reserve_unreported_bytes(destination, log_bytes);
   log_info("replica moved: log_id={} source={} destination={}", log_id_,
            inventory_.servers.at(move->source_server_id).get_name(), destination.get_name());
   dependencies_.request_repair(log_id_);

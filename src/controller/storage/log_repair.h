@@ -8,11 +8,15 @@ namespace handoff::controller {
 
 struct RepairQueueKey {
   RepairStage stage;
-  // The lagging member of kCatchUp.
+  // The lagging member for which a kCatchUp or a kRebuild waits, or 0.
   ServerId server_id{};
 
   friend auto operator<=>(const RepairQueueKey&, const RepairQueueKey&) = default;
 };
+
+// A rebuild needs a quorum of the remaining members, and so waits for one that lags. Such rebuilds have the
+// lowest ranks, and would take every slot of a shared queue.
+RepairQueueKey select_move_queue(const Inventory& inventory, const Log& log, RepairStage stage);
 
 // The components that a repair calls, although they depend on StorageRepair.
 struct RepairCallbacks {

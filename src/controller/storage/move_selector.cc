@@ -69,6 +69,14 @@ bool MoveSelector::is_shedding(ServerId server_id) const {
                              [&](const auto& entry) { return entry.second.source_server_id == server_id; });
 }
 
+void MoveSelector::reserve_unreported_bytes(StorageServer& server, uint64_t byte_count) {
+  server.learner_bytes += byte_count;
+  tasks_.spawn([&server, byte_count]() -> Task<> {
+    co_await sleep_for(ReportHistory::kMaxReportGap);
+    server.learner_bytes -= byte_count;
+  });
+}
+
 void MoveSelector::clear_copied_bytes(LogId log_id) {
   if (const auto history = histories_.find(log_id); history != histories_.end()) {
     history->second.copied_bytes.clear();

@@ -40,11 +40,15 @@ class MoveSelector {
   void clear_copied_bytes(LogId log_id);
   void erase_history(LogId log_id) { histories_.erase(log_id); }
 
+  // Adds byte_count to server.learner_bytes until a report of the server includes a copy that has just ended.
+  void reserve_unreported_bytes(StorageServer& server, uint64_t byte_count);
+
  private:
   const TermContext& context_;
   Inventory& inventory_;
   MovePlan shedding_moves_;
   std::map<LogId, MoveHistory> histories_;
+  TaskScope tasks_;
 };
 
 }  // namespace handoff::controller

@@ -5,6 +5,12 @@
 #include "controller/placement/replica_placement.h"
 
 namespace handoff::controller {
+namespace {
+
+// The nearly empty logs move first, and their duration does not show the rate of a copy.
+constexpr uint64_t kMinMovedBytes = kMiB;
+
+}  // namespace
 
 void RebuildProgress::take_sample(const Inventory& inventory) {
   std::set<ServerId> server_ids;
@@ -34,7 +40,7 @@ void RebuildProgress::take_sample(const Inventory& inventory) {
 }
 
 std::optional<Duration> RebuildProgress::estimate_remaining_time(Duration scan_interval) const {
-  if (remaining_bytes_ == 0 || remaining_bytes_ == initial_bytes_) {
+  if (remaining_bytes_ == 0 || initial_bytes_ - remaining_bytes_ < kMinMovedBytes) {
     return std::nullopt;
   }
   const double remaining_ratio = static_cast<double>(remaining_bytes_) / (initial_bytes_ - remaining_bytes_);

@@ -12,7 +12,7 @@ class RebuildProgress {
 
   uint64_t get_total_bytes() const { return initial_bytes_; }
   uint64_t get_remaining_bytes() const { return remaining_bytes_; }
-  // Returns nullopt until some data has moved.
+  // Returns nullopt until 1 MiB has moved.
   std::optional<Duration> estimate_remaining_time(Duration scan_interval) const;
 
  private:

@@ -227,8 +227,9 @@ Task<Result<>> StorageRepair::wait_for_preemption(LogId log_id, RepairStage stag
                                                ? moves_.select_next_move(**log).value_or(std::nullopt)
                                                : std::nullopt;
     if (move) {
-      request_next_stage(log_id, {move->stage});
-      if (contains_value(active.next_queues, RepairQueueKey{move->stage})) {
+      const RepairQueueKey key = select_move_queue(inventory_, **log, move->stage);
+      request_next_stage(log_id, key);
+      if (contains_value(active.next_queues, key)) {
         co_return {};
       }
     }

@@ -6,8 +6,8 @@ namespace handoff::controller {
 
 // Schedules the LogRepairs that bring each log to three current replicas on servers that are in service, in
 // distinct failure domains. Each stage has a queue of its own, so that none waits for a less urgent one, and
-// kCatchUp has one for each server, so that a slow server delays no other. Within a queue,
-// compute_repair_rank gives the order.
+// the work that waits for a lagging server has one for each server, so that a slow server delays no other.
+// Within a queue, compute_repair_rank gives the order.
 class StorageRepair {
  public:
   StorageRepair(const TermContext& context, LogManager& logs, RepairCallbacks callbacks);

@@ -74,16 +74,14 @@ TEST_F(CordonTest, DrainThatTheOperatorJoinsIsNoLongerTheRollouts) {
   EXPECT_EQ(call<v1::Drain>("GetDrain", "id: 1").request().rollout(), "");
 }
 
-TEST_F(CordonTest, RolloutRemovesACordonThatIsNewerThanItsRestoredRecord) {
+TEST_F(CordonTest, RolloutRemovesACordonThatIsNewerThanTheRestoredBackup) {
   put_rollout("PENDING");
   const auto backup = controllers.get_store().create_backup();
-  const uint64_t backup_revision = revision_;
   put_rollout("EXECUTING");
   simulation.run_for(2s);
   restore_backup(backup);
   simulation.run_for(10s);
   ASSERT_THAT(list_owners(), ElementsAre("night"));
-  revision_ = backup_revision;
   put_rollout("DONE");
   EXPECT_THAT(list_owners(), IsEmpty());
 }

@@ -11,9 +11,19 @@ TEST_F(LongExportTest, ReportsItsProgressThroughALongHole) {
   constexpr uint64_t kSize = 256 * kGiB;
   const std::string block(kBlockSize, 'x');
   import_image("sparse", kSize, {{0, block}, {kSize - kBlockSize, block}});
+  // The search for data takes a round trip to storage for each range.
+  std::string request = "image: 'sparse'";
+  for (uint64_t offset = 0; offset < kSize; offset += kGiB) {
+    request += fmt::format(" ranges {{ offset: {} length: {} }}", offset, kGiB);
+  }
+  for (Node* controller : controllers.get_nodes()) {
+    for (Node* server : storage.get_nodes()) {
+      simulation.get_topology().set_link_options(*controller, *server, LinkOptions{.delay = 30ms});
+    }
+  }
   const Duration start_time = simulation.get_elapsed_time();
-  const auto messages = get_value(simulation.run(
-      controllers.call_leader("ExportVolume", {encode_request("ExportVolume", "image: 'sparse'")})));
+  const auto messages = get_value(
+      simulation.run(controllers.call_leader("ExportVolume", {encode_request("ExportVolume", request)})));
   const Duration duration = simulation.get_elapsed_time() - start_time;
   ASSERT_GT(duration, 5s);
   EXPECT_GE(messages.size(), duration / 2s);

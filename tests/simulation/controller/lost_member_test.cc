@@ -148,7 +148,7 @@ TEST_F(LostMemberTest, RecoveryOfAMoveKeepsTheLearnerInsteadOfAMemberThatLags) {
               testing::Contains(fmt::format("storage-{}", learner_index)));
 }
 
-TEST_F(LostMemberTest, LossBeforeTheRecordedFinalPositionIsCertainAfterAFailover) {
+TEST_F(LostDataServerTest, LossBeforeTheRecordedFinalPositionIsCertainAfterAFailover) {
   storage.get_node(members[0]).kill();
   write_block('b');
   detach_disk("data");
@@ -156,13 +156,17 @@ TEST_F(LostMemberTest, LossBeforeTheRecordedFinalPositionIsCertainAfterAFailover
   restart_leader();
   storage.restart_server(members[0]);
   simulation.run_for(10s);
-  EXPECT_EQ(recover_storage().logs(0).data_loss(), v1::DATA_LOSS_CERTAIN);
+  EXPECT_EQ(call<v1::StorageRecovery>("RecoverStorage", "accepts_data_loss: true").logs(0).data_loss(),
+            v1::DATA_LOSS_CERTAIN);
 
   // That position is no longer part of the log.
   ASSERT_TRUE(wait_until_healthy());
   const Indexes servers = list_members("data");
   declare_servers_lost({servers[1], servers[2]});
-  EXPECT_EQ(recover_storage("is_dry_run: true").logs(0).data_loss(), v1::DATA_LOSS_POSSIBLE);
+  EXPECT_EQ(call<v1::StorageRecovery>("RecoverStorage", "accepts_data_loss: true is_dry_run: true")
+                .logs(0)
+                .data_loss(),
+            v1::DATA_LOSS_POSSIBLE);
 }
 
 TEST_F(LostMemberTest, PauseOfTheLeaderTakesNoServerDown) {

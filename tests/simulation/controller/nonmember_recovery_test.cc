@@ -1,13 +1,16 @@
 // Which replicas and positions `storage recover` takes into account, besides those of the members.
 
-#include "tests/simulation/controller/repair_test.h"
+#include "tests/simulation/controller/separate_catalog_test.h"
 
 namespace handoff::sim {
 namespace {
 
-class NonmemberRecoveryTest : public RepairTest {
+class NonmemberRecoveryTest : public SeparateCatalogTest {
  protected:
-  NonmemberRecoveryTest() : RepairTest(7) {}
+  NonmemberRecoveryTest() : SeparateCatalogTest(7, 7) {
+    create_data_disk();
+    members = list_members("data");
+  }
 
   v1::LogRecovery recover_data_log() {
     const auto recovery = call<v1::StorageRecovery>("RecoverStorage", "accepts_data_loss: true");
@@ -25,7 +28,7 @@ class NonmemberRecoveryTest : public RepairTest {
     simulation.run_for(10s);
   }
 
-  const Indexes members = list_members("data");
+  Indexes members;
 };
 
 TEST_F(NonmemberRecoveryTest, FormerMemberIsTheSourceIfNoMemberIsLeft) {

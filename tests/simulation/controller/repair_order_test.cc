@@ -201,6 +201,8 @@ TEST_F(SingleSpareTest, FormerReplicaIsRemovedBesideAMemberThatCannotCatchUp) {
   const LogId log_id{get_data_log("large").log_id()};
   storage.get_node(members[1]).kill();
   fill_disk("large", 64 * kMiB, 'a');
+  // The catalog must keep its quorum without both servers.
+  ASSERT_TRUE(wait_until([&] { return !is_catalog_member(members[1]); }));
   storage.get_options(members[1]).capacity_bytes = 48 * kMiB;
   storage.get_node(members[0]).kill();
   call_for_server("DecommissionStorageServer", members[0]);

@@ -62,6 +62,11 @@ class RepairTest : public StoragePoolTest {
     return std::ranges::count(list_members(disk_name), index) > 0;
   }
 
+  bool is_catalog_member(size_t index) {
+    return std::ranges::count(call<v1::Catalog>("GetCatalog").status().members(),
+                              fmt::format("storage-{}", index)) > 0;
+  }
+
   void set_device_bandwidth(size_t index, uint64_t bytes_per_second) {
     storage.get_node(index).get_disk().get_options().bytes_per_second = bytes_per_second;
   }

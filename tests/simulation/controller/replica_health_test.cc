@@ -32,10 +32,12 @@ class ReplicaHealthTest : public RepairTest {
 
 TEST_F(ReplicaHealthTest, HungDeviceDegradesItsLogsAndIsReplaced) {
   detach_disk("data");
+  const uint64_t log_count = get_server(members[0]).replica_count();
+  ASSERT_EQ(log_count, is_catalog_member(members[0]) ? 3 : 2);
   storage.get_node(members[0]).get_disk().set_stalled(true);
   attachment = attach_disk("data");
   write_block('b');
-  EXPECT_TRUE(wait_until([&] { return get_health().degraded_log_count() == 2; }, 45s));
+  EXPECT_TRUE(wait_until([&] { return get_health().degraded_log_count() == log_count; }, 45s));
   EXPECT_TRUE(wait_until([&] { return !is_member("data", members[0]); }, 11min));
   ASSERT_TRUE(wait_until_healthy());
 

@@ -167,9 +167,10 @@ TEST_F(ResizedVolumeTest, RecordThatPredatesTheResizeTruncatesNoExportAndNoImage
   const Backup backup = create_backup();
   resize_and_write();
   detach_disk("root");
+  const std::string request = format_volume_request();
   ASSERT_NO_FATAL_FAILURE(lose_catalog(backup));
-  ASSERT_EQ(get_disk().size(), kGiB);
-  EXPECT_TRUE(export_volume(format_volume_request()) == expected_chunks);
+  ASSERT_EQ(call<v1::DiskList>("ListDisks").disks().at(0).size(), kGiB);
+  EXPECT_TRUE(export_volume(request) == expected_chunks);
 
   EXPECT_FALSE(try_call("ExportVolume", "disk: 'root'"));
   EXPECT_FALSE(create_image());

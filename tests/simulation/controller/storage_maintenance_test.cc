@@ -69,7 +69,8 @@ TEST_F(StorageMaintenanceTest, CatchesUpDetachedDisksWhenAServerReturns) {
 
 TEST_F(StorageMaintenanceTest, ReplacesADownServerOnlyAfterTheTimeout) {
   create_disks();
-  const uint64_t replica_count = get_server(0).replica_count();
+  // Only the catalog's replica is replaced before the timeout.
+  const uint64_t replica_count = count_replicas(0);
   storage.get_node(0).kill();
   simulation.run_for(9min);
   EXPECT_EQ(get_server(0).replica_count(), replica_count);
