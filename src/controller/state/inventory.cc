@@ -227,12 +227,16 @@ void Inventory::save_entity(Log& log) {
 void Inventory::index_log(Log& log) {
   const LogId log_id{log.record.id()};
   const size_t data_log_count = log.record.has_group_id() ? 0 : 1;
+  std::vector<ServerId> member_ids =
+      log.record.is_deleted() ? std::vector<ServerId>() : list_member_ids(log.record);
   for (const ServerId server_id : log.indexed_server_ids) {
     StorageServer& server = servers.at(server_id);
-    server.log_ids.erase(log_id);
+    if (!contains_value(member_ids, server_id)) {
+      server.log_ids.erase(log_id);
+    }
     server.data_log_counts[server.get_shard_index(log_id)] -= data_log_count;
   }
-  log.indexed_server_ids = log.record.is_deleted() ? std::vector<ServerId>() : list_member_ids(log.record);
+  log.indexed_server_ids = std::move(member_ids);
   for (const ServerId server_id : log.indexed_server_ids) {
     StorageServer& server = servers.at(server_id);
     server.log_ids.insert(log_id);
@@ -267,9 +271,10 @@ void Inventory::save_entity(Group& group) {
   if (group.is_erased) {
     return;
   }
-  set_group_hosts(group, {});
+  add_host_loads(group, -1);
   const Result<> indexed = index_resources(group);
   HANDOFF_CHECK(indexed, "{}", indexed.error().message);
+  add_host_loads(group, 1);
   index_group(group);
   save_record(group.record);
   if (group_observer_) {
@@ -313,19 +318,24 @@ void Inventory::index_group(Group& group) {
 }
 
 void Inventory::set_group_hosts(Group& group, std::set<std::string> host_names) {
+  add_host_loads(group, -1);
   for (const std::string& name : group.hosts) {
-    Host& host = *hosts.at(name);
-    host.matching_report_hash.reset();
-    host.group_ids.erase(group.get_id());
-    host.load.add_demand(group.demand, -1);
-    notify_host_changed(name);
+    if (!host_names.contains(name)) {
+      hosts.at(name)->group_ids.erase(group.get_id());
+    }
   }
   group.hosts = std::move(host_names);
   for (const std::string& name : group.hosts) {
+    hosts.at(name)->group_ids.insert(group.get_id());
+  }
+  add_host_loads(group, 1);
+}
+
+void Inventory::add_host_loads(const Group& group, int sign) {
+  for (const std::string& name : group.hosts) {
     Host& host = *hosts.at(name);
     host.matching_report_hash.reset();
-    host.group_ids.insert(group.get_id());
-    host.load.add_demand(group.demand);
+    host.load.add_demand(group.demand, sign);
     notify_host_changed(name);
   }
 }

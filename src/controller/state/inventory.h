@@ -57,7 +57,8 @@ class Inventory {
   // Sorted by name. A superseded ID is included, as "<name> <ID>", only while it still has replicas.
   std::map<std::string, const StorageServer*> list_visible_servers() const;
 
-  // For example: inventory.edit_record(group)->set_should_run(true).
+  // For example: inventory.edit_record(group)->set_should_run(true). An iterator of StorageServer::log_ids or
+  // Host::group_ids stays valid unless the edit removes its element from that node.
   template <typename Entity>
   auto edit_record(Entity& entity) {
     return create_editor(entity.record_, [this, &entity] { save_entity(entity); });
@@ -194,6 +195,8 @@ class Inventory {
   void index_log(Log& log);
   void index_group(Group& group);
   void set_group_hosts(Group& group, std::set<std::string> host_names);
+  // A `sign` of -1 removes the group's demand from its hosts.
+  void add_host_loads(const Group& group, int sign);
 
   MetadataWriter& writer_;
   int editor_count_ = 0;

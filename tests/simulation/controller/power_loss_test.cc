@@ -307,7 +307,7 @@ TEST_F(LostWriteTest, WitnessOfTheRollbackPreventsTheAutomaticRecovery) {
 TEST_F(LostWriteTest, LaterPositionInTheCatalogPreventsTheAutomaticRecovery) {
   const std::vector<stored::Log> records = list_log_records();
   stored::Log record = *std::ranges::find(records, "data", &stored::Log::disk);
-  *record.mutable_final_position() = wire::encode_position({3, 1000});
+  *record.mutable_final_position() = wire::encode_position({Epoch(3), Sequence(1000)});
   controllers.commit_records({{controller::format_key(record), record.SerializeAsString()}});
   cut_site_power();
   boot_site_and_declare_third_member_lost();

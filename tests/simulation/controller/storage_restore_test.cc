@@ -205,15 +205,15 @@ TEST_P(JointMembershipRestoreTest, MembershipThatOnlyStorageHasIsAdopted) {
   const auto store_only_joint = [](wire::Membership next) -> Task<Result<>> {
     co_return next.next_members().empty() ? make_error(ErrorCode::kUnavailable, "etcd is lost") : Result<>();
   };
-  ASSERT_FALSE(storage.get_admin_node().run(
-      repair::replace_member(storage.get_admin_pool(), log, storage.get_server(members[0]).server_id(),
-                             storage.get_server(spares[0]), store_only_joint)));
+  ASSERT_FALSE(storage.get_admin_node().run(repair::replace_member(
+      storage.get_admin_pool(), log, ServerId(storage.get_server(members[0]).server_id()),
+      storage.get_server(spares[0]), store_only_joint)));
   const auto reject_membership = [](wire::Membership next) -> Task<Result<>> {
     ADD_FAILURE() << "a number that storage uses was stored again: " << next.number();
     co_return make_error(ErrorCode::kUnavailable, "not stored");
   };
   EXPECT_ERROR(storage.get_admin_node().run(repair::replace_member(
-                   storage.get_admin_pool(), log, storage.get_server(members[0]).server_id(),
+                   storage.get_admin_pool(), log, ServerId(storage.get_server(members[0]).server_id()),
                    storage.get_server(spares[1]), reject_membership)),
                ErrorCode::kFailedPrecondition);
   stored::Log record;
