@@ -160,4 +160,6 @@ def test_the_service_does_not_repeat_a_finished_rollout(cluster, scratch_directo
         cluster.run_json("rollout", "wait")
         backup.restore_snapshot()
         wait_for_states(cluster, "done", "done", "done")
-    assert len(cluster.run_json("drain", "list")["drains"]) == 1 and cluster.list_cordoned_hosts() == []
+    # The catalog restores the two drains that the backup lacks.
+    assert len(cluster.run_json("drain", "list")["drains"]) == 3 and cluster.list_cordoned_hosts() == []
+    assert gate.list_hosts() == ["host-0", "host-1", "host-2"]
