@@ -151,12 +151,14 @@ def test_a_backup_of_the_previous_release_undoes_no_command(make_cluster, scratc
 
 @pytest.mark.default_thresholds
 @pytest.mark.parametrize("is_adopted", [False, True])
-@pytest.mark.parametrize("qemu_version", [7, 10])
-def test_guests_run_and_migrate_throughout_an_upgrade(make_cluster, tmp_path, qemu_version, is_adopted):
+@pytest.mark.parametrize("qemu_version, vcpu_count", [(7, 1), (10, 1), (10, 2)])
+def test_guests_run_and_migrate_throughout_an_upgrade(make_cluster, tmp_path, qemu_version, vcpu_count,
+                                                      is_adopted):
+    """The previous release boots a guest with one vCPU with device set 2, and others with device set 1."""
     cluster = select_previous_release(make_cluster())
     program = write_qemu_program(tmp_path / "qemu", qemu_version)
     start_qemu_cluster(cluster, "--controllers", 2, program=program)
-    guest = QemuGuest(cluster, options=("--memory", "512M"), rewrite_memory_mib=4)
+    guest = QemuGuest(cluster, options=("--memory", "512M", "--vcpus", vcpu_count), rewrite_memory_mib=4)
     boot_identity = guest.find_process("host-0").read_identity()
     with run_verified_load(cluster, ["host-0", "host-1"]) as names:
         for name in ["controller-0", "controller-1", "storage-0", "storage-1", "storage-2"]:
@@ -173,7 +175,7 @@ def test_guests_run_and_migrate_throughout_an_upgrade(make_cluster, tmp_path, qe
             move_vms(cluster, names, host)
         if not is_adopted:
             guest.migrate_to("host-1")
-            assert "too old" in str(cluster.run_json("vm", "migrate", "linux", "--to", "host-0", exit_code=1))
+            assert "cannot receive RAM" in cluster.expect_error("vm", "migrate", "linux", "--to", "host-0")
 
         upgrade_node(cluster, "host-0")
         guest.assert_runs_only_on("host-0" if is_adopted else "host-1")
