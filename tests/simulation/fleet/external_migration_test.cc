@@ -19,7 +19,7 @@ class ExternalMigrationTest : public testing::Test, protected TestFleet {
 
   wire::MigrationStatus finish_migration_at(int index) {
     const auto list = get_value(run(call_api<v1::MigrationList>("ListMigrations")));
-    return finish_migration(MigrationId(list.migrations(index).id()));
+    return finish_migration(list.migrations().at(index).id());
   }
 
   VmOracle& vm = create_vm(0, {.disk_count = 2, .memory_size = 1 * kMiB});
@@ -33,9 +33,18 @@ TEST_F(ExternalMigrationTest, TheControllerLearnsTheNewHost) {
   EXPECT_TRUE(is_served_on(vm, destination));
 }
 
-TEST_F(ExternalMigrationTest, AStorageOutageIsRefusedBeforeLibvirtStartsAVm) {
+TEST_F(ExternalMigrationTest, ACatalogOutageIsRefusedBeforeLibvirtStartsAVm) {
   storage.get_node(0).freeze();
   storage.get_node(1).freeze();
+
+  const Result<> result = run_libvirt_job(destination);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("controller: "));
+  EXPECT_EQ(vm.guests.size(), 1);
+}
+
+TEST_F(ExternalMigrationTest, AStorageOutageIsRefusedBeforeLibvirtStartsAVm) {
+  topology.partition_nodes(get_host_nodes(), {&storage.get_node(0), &storage.get_node(1)});
 
   const Result<> result = run_libvirt_job(destination);
   ASSERT_FALSE(result);

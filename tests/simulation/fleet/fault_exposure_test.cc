@@ -38,8 +38,19 @@ TEST_F(FaultExposureTest, FaultOfADestinationWithoutTheVmsStateExcusesNoReboot) 
 }
 
 TEST_F(FaultExposureTest, FaultOfADestinationWithTheVmsStateExcusesAReboot) {
-  hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, 100ms);
-  EXPECT_OK(check_reboot(destination));
+  vm.options.final_memory_duration = 50ms;
+  hold_migration(vm, wire::MIGRATION_PHASE_RELEASE, 5ms);
+  ASSERT_TRUE(simulation.run_until([&] { return vm.guests.back()->get_boot_epoch() != 0; }, 1s));
+  {
+    const auto guard = exposure.expose_nodes({&destination.get_node()});
+    // Otherwise the guest would continue on the destination.
+    destination.get_node().restart();
+    source.get_node().restart();
+  }
+  EXPECT_OK(check_recovery(*this, VmRestarts::kAllowed));
+  EXPECT_OK(exposure.check_boots());
+  // check_boots ignores the last one, which check_recovery causes.
+  EXPECT_EQ(vm.get_boot_count(), 3);
 }
 
 TEST_F(FaultExposureTest, FaultBeforeACompletedMigrationExcusesNoReboot) {
