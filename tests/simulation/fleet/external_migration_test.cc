@@ -65,6 +65,16 @@ TEST_F(ExternalMigrationTest, AStorageOutageDuringTheCopyPreventsTheStop) {
   EXPECT_EQ(status.pause_ns(), 0);
 }
 
+TEST_F(ExternalMigrationTest, ADestinationThatDropsTheGuestsPacketsDoesNotResumeIt) {
+  vm.network_faults[destination.get_name()] = {ErrorCode::kFailedPrecondition, "the bridge drops packets"};
+  ASSERT_OK(run_libvirt_job(destination));
+
+  const wire::MigrationStatus status = finish_migration_at(0);
+  EXPECT_NE(status.outcome(), wire::MIGRATION_OUTCOME_COMPLETED);
+  EXPECT_THAT(status.reason(), HasSubstr("the bridge drops packets"));
+  EXPECT_TRUE(is_served_on(vm, source));
+}
+
 TEST_F(ExternalMigrationTest, AFailureOfLibvirtAfterTheLastByteResumesTheSource) {
   vm.options.libvirt_failure_probability = 1;
   ASSERT_OK(run_libvirt_job(destination));
