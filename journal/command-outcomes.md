@@ -51,8 +51,6 @@ owner now reacquires, and only then is the takeover rejected. The random simulat
 ## What remains
 
 - The argument in [the entry on unfinished takeovers](unfinished-takeover-ends-owner.md) holds: its third requirement was the false failure, which is gone.
-- A delayed `disk attach --incoming` can create its read-only export after a later detachment, if the host was down for that. The controller then lists the export.
-- The start of a migration between two hosts that are both down is withdrawn only at the source's next report. Keeping it pending would prevent the VM's restart.
 - A host keeps 16 bytes and a map node for each group that it has been asked about, until its process ends.
 
 ## A source in doubt
