@@ -145,20 +145,21 @@ uint64_t CommandRunner::issue_id() {
 void CommandRunner::resume_commands(const std::function<Handler(const std::string& method)>& find_handler) {
   for (const auto& [id, active] : active_commands_) {
     Command& command = inventory_.commands.at(id);
-    start_task(command, find_handler(command.record.status().method()), /*is_first=*/false);
+    start_task(command, find_handler(command.record.status().method()), std::nullopt);
   }
 }
 
-void CommandRunner::start_task(Command& command, Handler handler, bool is_first) {
+void CommandRunner::start_task(Command& command, Handler handler, std::optional<CommandRequest> request) {
   active_commands_[command.record.status().id()].task.spawn(
-      run_attempts(command, std::move(handler), is_first));
+      run_attempts(command, std::move(handler), std::move(request)));
 }
 
-Task<> CommandRunner::run_attempts(Command& command, Handler handler, bool is_first) {
+Task<> CommandRunner::run_attempts(Command& command, Handler handler, std::optional<CommandRequest> request) {
   const stored::Command& record = command.record;
+  bool is_first = request.has_value();
   if (is_first) {
     // A handler that does not suspend then needs only one transaction.
-    inventory_.save_pending_changes(command);
+    save_new_command(command, *request);
   }
   for (Backoff backoff(kInitialBackoff, kMaxBackoff);; is_first = false) {
     if (!is_first) {
@@ -318,21 +319,25 @@ Result<bool> CommandRunner::add_command(CommandRequest& request) {
     return false;
   }
   status.set_start_time_ns(context_.get_wall_time_ns());
-  record.set_requested_by(request.caller.format_name());
-  if (is_audited(status.method())) {
-    record.set_audit_event_id(
-        record_call_start(context_, request.caller, status.method(), request.request_text));
-  }
   Inventory::edit_without_saving(inventory_.commands[status.id()]) = record;
   active_commands_.try_emplace(status.id());
   return true;
+}
+
+void CommandRunner::save_new_command(Command& command, const CommandRequest& request) {
+  const auto batch = inventory_.begin_batch();
+  const auto record = inventory_.edit_record(command);
+  record->set_requested_by(request.caller.format_name());
+  if (const std::string& method = record->status().method(); is_audited(method)) {
+    record->set_audit_event_id(record_call_start(context_, request.caller, method, request.request_text));
+  }
 }
 
 Task<Result<std::string>> CommandRunner::run_command(CommandRequest request, Handler handler) {
   CO_ASSIGN_OR_RETURN(const bool is_new, add_command(request));
   const uint64_t id = request.record.status().id();
   if (is_new) {
-    start_task(inventory_.commands.at(id), std::move(handler), /*is_first=*/true);
+    start_task(inventory_.commands.at(id), std::move(handler), std::move(request));
   }
   co_return co_await wait_for_answer(id);
 }
@@ -343,7 +348,7 @@ Task<Result<std::string>> CommandRunner::run_stream(CommandRequest request,
   const uint64_t id = request.record.status().id();
   if (is_new) {
     Command& command = inventory_.commands.at(id);
-    inventory_.save_pending_changes(command);
+    save_new_command(command, request);
     Result<std::string> outcome = co_await attempt;
     const v1::CommandState state = outcome ? v1::COMMAND_STATE_SUCCEEDED : v1::COMMAND_STATE_REJECTED;
     finish_command(command, state, std::move(outcome));

@@ -111,8 +111,10 @@ class CommandRunner {
 
   Result<bool> add_command(CommandRequest& request);
   Task<Result<std::string>> wait_for_answer(uint64_t id);
-  void start_task(Command& command, Handler handler, bool is_first);
-  Task<> run_attempts(Command& command, Handler handler, bool is_first);
+  void save_new_command(Command& command, const CommandRequest& request);
+  // `request` is absent for a command that an earlier leader has stored.
+  void start_task(Command& command, Handler handler, std::optional<CommandRequest> request);
+  Task<> run_attempts(Command& command, Handler handler, std::optional<CommandRequest> request);
   void finish_command(Command& command, v1::CommandState state, Result<std::string> outcome);
   void end_overrides(const Command& command, const Result<std::string>& outcome);
   void limit_outcome_count(uint64_t finished_id);

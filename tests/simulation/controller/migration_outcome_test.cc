@@ -77,9 +77,13 @@ TEST_F(MigrationOutcomeTest, FailsIfBothHostsAreDead) {
   hosts[0].get_node().cut_power();
   hosts[1].get_node().cut_power();
   simulation.run_for(10s);
-  EXPECT_EQ(call<v1::Migration>("GetMigration", fmt::format("id: {}", migration_id)).status().outcome(),
-            wire::MIGRATION_OUTCOME_FAILED);
+  EXPECT_EQ(get_vm("web").migration_id(), 0);
+  // Until the restart, the hosts may only be paused.
+  const std::string request = fmt::format("id: {}", migration_id);
+  EXPECT_EQ(call<v1::Migration>("GetMigration", request).status().outcome(), wire::MIGRATION_OUTCOME_PENDING);
   EXPECT_TRUE(wait_until([&] { return is_running_as_recorded("web"); }));
+  EXPECT_EQ(call<v1::Migration>("GetMigration", request + " wait_ns: 1000000000").status().outcome(),
+            wire::MIGRATION_OUTCOME_FAILED);
 }
 
 TEST_F(MigrationOutcomeTest, NextLeaderReportsAFailureForFifteenMinutes) {

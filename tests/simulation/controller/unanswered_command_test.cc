@@ -390,9 +390,9 @@ TEST_F(UnansweredCommandTest, DetachmentWaitsForFlushesThatMakeProgress) {
                         .controller_addresses = controllers.get_addresses(),
                         .cache = {.capacity_bytes = 4 * kDiskSize},
                         .create_hypervisors = [](Runtime&, size_t) { return attachment::Hypervisors(); }});
-  // One flush of the whole disk takes 80 s.
+  // One flush of the whole disk takes 100 s.
   set_storage_link(hosts.size() - 1,
-                   LinkOptions{.bytes_per_second = kDiskSize / 80, .max_shared_queue_delay = 100ms});
+                   LinkOptions{.bytes_per_second = kDiskSize / 100, .max_shared_queue_delay = 100ms});
   simulation.run_for(2s);
   const v1::Attachment attachment = attach_new_disk("slow");
   uint64_t write_count = 0;
@@ -600,12 +600,13 @@ TEST_F(UnansweredCommandTest, FailedMigrationDoesNotContinueWhenItsHostsRegainSt
   const std::vector<Node*> nodes{&hosts[0].get_node(), &hosts[1].get_node()};
   disconnect_from_controllers(nodes);
   topology.partition_nodes(nodes, storage.get_nodes());
-  ASSERT_TRUE(wait_until([&] { return get_outcome(migration_id) == wire::MIGRATION_OUTCOME_FAILED; }));
+  ASSERT_TRUE(wait_until([&] { return get_vm("web").migration_id() == 0; }));
   topology.heal_partitions();
   disconnect_from_controllers(nodes);
   simulation.run_for(40s);
   topology.heal_partitions();
   simulation.run_for(10s);
+  EXPECT_EQ(get_outcome(migration_id), wire::MIGRATION_OUTCOME_FAILED);
   EXPECT_EQ(get_vm("web").host(), "host-0");
   expect_running("web", 1);
 }
