@@ -292,9 +292,9 @@ TEST_F(DrainTest, SendsNoRamFromAnUpgradedHostToOneOfVersion020) {
 
 TEST_F(DrainTest, ExternalMigrationDoesNotStartAfterTheTimeoutOfItsRequest) {
   create_vm("vm", "host-0");
-  // The resize holds the VM's lock while it waits for storage.
+  // The stop holds the VM's lock while it waits for storage.
   simulation.get_topology().partition_nodes({&hosts[0].get_node()}, storage.get_nodes());
-  start_call("ResizeDisk", "name: 'vm' size: 2147483648");
+  start_call("StopVm", "name: 'vm'");
   simulation.run_for(100ms);
   wire::ExternalMigrationRequest request;
   request.set_vm_name("vm");
