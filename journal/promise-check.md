@@ -161,19 +161,6 @@ in 16 runs. They still require every replica to be healthy and identical after t
 A sender that is paused for a catch-up still accumulates the grants of `acquire_bulk_credit`, and could spend them at once on a resend. That was not measured.
 
 Those grants are now discarded when the sender resumes. After the last fixes, at `019582e`, seeds 132400 to 132407 ran for 2 minutes each without a violation. Four had a slow server.
-<<<<<<< released
-
-## The check of version 0.2.0
-
-An independent, model-run record of NBD requests and commands (`recorded_history.py`) was compared with the promises at `f4044bb`, for seeds 1 to 16 with 2 minutes of faults each.
-In 549 faults, 1,673 migrations and 108 million checked sectors, it found no lost write, wrong read or second copy. The pause had a p99 of 94 ms. Two seeds failed its checks of progress:
-
-- **Seed 4.** A power loss destroyed one server's rolled-back data while another had rebooted, and a failed takeover had fenced the owner. That disk waited for 95 s,
-  until `storage recover`. An owner [does not vouch](../docs/concepts/quarantine.md) for a rebooted server beside such a takeover, so this is a documented cost.
-- **Seed 9.** Two wipes erased a deleted log's tombstones, and a rollback brought back its third replica. Every live log was redundant, but the check counts
-  any quarantined replica. [Such a replica stays](stale-replica-blocks-maintenance.md) until its server is emptied.
-||||||| 3101ec1
-=======
 
 ## The sixth check
 
@@ -205,4 +192,13 @@ The injector now keeps to one server for as long as a second daemon runs.
 
 At `946f25c`, which has the hosts' reports, seeds 750001, 750002 and 750004 ran with 2 minutes of faults each, without a violation: 299,081 checked
 reads, 297,949 writes, 937 transfers, 106 takeovers, 83 kills, 81 freezes, 7 wipes and 15 rollbacks, of which 7 were unwitnessed.
->>>>>>> f59c5a9
+
+## The check of version 0.2.0
+
+An independent, model-run record of NBD requests and commands (`recorded_history.py`) was compared with the promises at `f4044bb`, for seeds 1 to 16 with 2 minutes of faults each.
+In 549 faults, 1,673 migrations and 108 million checked sectors, it found no lost write, wrong read or second copy. The pause had a p99 of 94 ms. Two seeds failed its checks of progress:
+
+- **Seed 4.** A power loss destroyed one server's rolled-back data while another had rebooted, and a failed takeover had fenced the owner. That disk waited for 95 s,
+  until `storage recover`. An owner [does not vouch](../docs/concepts/quarantine.md) for a rebooted server beside such a takeover, so this is a documented cost.
+- **Seed 9.** Two wipes erased a deleted log's tombstones, and a rollback brought back its third replica. Every live log was redundant, but the check counts
+  any quarantined replica. [Such a replica stays](stale-replica-blocks-maintenance.md) until its server is emptied.

@@ -19,14 +19,8 @@ counted: the source sends `query-status` every 10 ms, whose answer needs the sam
 it reported 6.7 s, where the guest's own ticks of 1 s showed a gap of 7 s. QEMU's `setup-time` would have missed the later
 collections and the throttle.
 
-<<<<<<< released
 The padding is part of the VM's record. It did not prevent every loss, and [a single pass](emulated-migration-loses-ram-writes.md)
 has since replaced it.
-||||||| 3101ec1
-An unpadded guest must never reach QEMU 7.2, whose next migration would corrupt it, so the padding is part of the VM's record.
-=======
-The destination needs the same RAM size, so the padding is part of the VM's record.
->>>>>>> f59c5a9
 
 ## Refused migrations that could converge
 

@@ -22,7 +22,7 @@ def list_anchors(page):
 
 def test_links_resolve():
     broken_links = []
-    for page in [*MANUAL_PAGES, *ROOT_DIRECTORY.glob("journal/*.md")]:
+    for page in [*MANUAL_PAGES, *ROOT_DIRECTORY.glob("journal/**/*.md")]:
         for path, anchor in re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", read_prose(page)):
             target = page.parent / path if path else page
             if not target.exists() or (anchor and anchor not in list_anchors(target)):

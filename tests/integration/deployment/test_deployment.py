@@ -33,7 +33,8 @@ def test_an_etcd_member_that_lost_its_data_joins_again(deployment):
     deployment.run_json("disk", "create", "data", "--size", "1M")
     deployment.stop_nodes("etcd-2")
     shutil.rmtree(deployment.directory / "data/etcd-2")
-    deployment.run_shell("INDEX=2 OTHER=0", *deployment.read_shell_blocks("runbook.md", "Lost etcd member"))
+    blocks = deployment.read_shell_blocks("guides/runbook.md", "Lost etcd member")
+    deployment.run_shell("INDEX=2 OTHER=0", *blocks)
     with open(deployment.directory / "etcd-2.conf", "a") as file:
         file.write("ETCD_INITIAL_CLUSTER_STATE=existing\n")
     deployment.start()
