@@ -28,3 +28,9 @@ The audit log (10,000 events) and the load samples (1,440 chunks) were already b
 - While the catalog is read-only, events accumulate in the recent record, up to the size of the ring. A failover during the outage loses them.
 - An operation adds one mutation for its VM's events. Splitting a backlog into chunks there could have exceeded the 126 mutations of a transaction.
 - A malformed history record is erased at the load. Any other malformed record stops the load, because decisions depend on it.
+
+## Cost at the limit
+
+Synthetic records of 60,000 VMs, with 12 recent migration events of 83 bytes each and 32 MiB of chunks, have 94 MiB. In three runs of a development build on
+shared cores, hashing them took 0.34 to 0.35 s of CPU time and parsing 0.59 to 0.77 s, and the process had 435 MiB. Reading them from etcd was not measured.
+If that delays a failover too much, the next step is to keep the chunks serialized, and then to shorten the recent records.
