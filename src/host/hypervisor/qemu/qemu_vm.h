@@ -87,11 +87,17 @@ class QemuVm : public hypervisor::VirtualMachine {
   Task<Result<>> resume_incoming();
 
   // In qemu_vm_outgoing.cc.
+  struct AbortOptions {
+    bool is_external = false;
+    bool should_cancel = false;
+    // The run state paused is due to a client of libvirt.
+    bool should_keep_pause = false;
+  };
   uint32_t get_max_channel_count() const;
   Task<Result<>> prepare_guest_for_copy();
   Task<Result<std::string>> copy_memory_and_state(Future<TimePoint> stop_time);
   Task<Result<>> resume_outgoing();
-  Task<Result<>> abort_migration(bool is_external, bool should_cancel);
+  Task<Result<>> abort_migration(AbortOptions options);
   Task<Result<>> wait_for_migration_end(bool is_external);
   Task<> wait_for_cleanup();
 
@@ -104,7 +110,7 @@ class QemuVm : public hypervisor::VirtualMachine {
   // In qemu_vm_run_state.cc.
   static bool is_resumable(const std::string& run_state);
   void track_run_state(const std::string& event_name);
-  Task<Result<>> ensure_guest_runs();
+  Task<Result<>> ensure_guest_runs(bool should_keep_pause);
   Task<Result<>> send_cont(uint64_t previous_cont_count, Duration timeout);
   Task<Result<>> restore_pause();
   Task<> interrupt_blocking_requests(Duration min_delay);

@@ -27,8 +27,7 @@ bool has_migration_ended(const std::string& status) {
 }
 
 Failure make_resume_error() {
-  return make_error(ErrorCode::kCancelled,
-                    "libvirt or QEMU has ended the migration, and resumes the guest");
+  return make_error(ErrorCode::kCancelled, "libvirt or QEMU has ended the migration, and resumes the guest");
 }
 
 }  // namespace
@@ -201,34 +200,36 @@ Task<Result<>> QemuVm::resume_outgoing() {
   }
   // If migrate_cancel interrupts the final pass, QEMU 7.2 can resume the guest with inactive disks, and
   // aborts at its next write. Closing the channels makes that pass fail, which reactivates them.
-  const bool should_cancel = !is_external && !transfer_->has_started_final_pass();
+  const AbortOptions options{.is_external = is_external,
+                             .should_cancel = !is_external && !transfer_->has_started_final_pass(),
+                             .should_keep_pause = is_paused_by_client_ || (config_.spec.qemu().has_domain() &&
+                                                                           !transfer_->has_started())};
   is_cleanup_pending_ = transfer_->has_started() && version_ < kFirstVersionWithoutDrainingCleanup;
   transfer_.reset();
   const Future<Result<>> result;
-  abort_.spawn(
-      [=, this]() -> Task<> { result.set_value(co_await abort_migration(is_external, should_cancel)); });
+  abort_.spawn([=, this]() -> Task<> { result.set_value(co_await abort_migration(options)); });
   co_return (co_await result.wait_until(get_time() + kResponseTimeout))
       .value_or(make_error(ErrorCode::kTimeout, "QEMU has not resumed the guest within {}",
                            format_duration(kResponseTimeout)));
 }
 
 // Has no deadline, because a failure would destroy a VM that only waits for storage or for a CPU.
-Task<Result<>> QemuVm::abort_migration(bool is_external, bool should_cancel) {
+Task<Result<>> QemuVm::abort_migration(AbortOptions options) {
   TaskScope interrupter;
   interrupter.spawn(interrupt_blocking_requests(kInterruptDelay));
-  if (should_cancel) {
+  if (options.should_cancel) {
     std::ignore = co_await monitor_.execute_command("migrate_cancel", Json::object(), kNoCommandTimeout);
   }
-  const Result<> ended = co_await wait_for_migration_end(is_external);
+  const Result<> ended = co_await wait_for_migration_end(options.is_external);
   co_await wait_for_cleanup();
   CO_RETURN_IF_ERROR(ended);
-  CO_RETURN_IF_ERROR(co_await ensure_guest_runs());
+  CO_RETURN_IF_ERROR(co_await ensure_guest_runs(options.should_keep_pause));
   CO_RETURN_IF_ERROR(co_await restore_pause());
   // The destination announces the guest's MAC addresses when it has loaded the state, before any commit.
   const Json announcement{{"initial", 50}, {"max", 550}, {"rounds", 5}, {"step", 100}};
   CO_RETURN_IF_ERROR(co_await run_command("announce-self", announcement, kNoCommandTimeout));
   // An interrupted request may have stopped the guest since.
-  co_return co_await ensure_guest_runs();
+  co_return co_await ensure_guest_runs(options.should_keep_pause);
 }
 
 Task<Result<>> QemuVm::wait_for_migration_end(bool is_external) {

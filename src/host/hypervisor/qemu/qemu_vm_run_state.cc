@@ -32,11 +32,11 @@ void QemuVm::track_run_state(const std::string& event_name) {
 }
 
 // After a failed or cancelled migration QEMU resumes the guest by itself. After a completed one it does not.
-Task<Result<>> QemuVm::ensure_guest_runs() {
+Task<Result<>> QemuVm::ensure_guest_runs(bool should_keep_pause) {
   while (true) {
     const uint64_t previous_cont_count = cont_count_;
     CO_ASSIGN_OR_RETURN(const std::string status, co_await query_status("query-status"));
-    if (is_resumable(status) && !(status == "paused" && is_paused_by_client_)) {
+    if (is_resumable(status) && !(status == "paused" && should_keep_pause)) {
       CO_RETURN_IF_ERROR(co_await send_cont(previous_cont_count, kNoCommandTimeout));
     } else if (status == "finish-migrate") {
       co_await sleep_for(kStatusPollInterval);
