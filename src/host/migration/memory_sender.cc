@@ -62,7 +62,7 @@ class ChannelSender {
     // A chunk that was read ahead may exceed the window.
     Buffer& first = unsent_.front();
     const Buffer chunk = first.slice(0, std::min(first.size(), get_chunk_size()));
-    if (first = first.slice(chunk.size(), first.size() - chunk.size()); first.size() == 0) {
+    if (first = first.slice(chunk.size(), first.size() - chunk.size()); first.empty()) {
       unsent_.pop_front();
     }
     unsent_bytes_ -= chunk.size();

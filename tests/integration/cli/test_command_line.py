@@ -125,11 +125,6 @@ def test_bash_completion(line, expected_words):
     assert run_program("bash", "-c", script).stdout.split() == expected_words
 
 
-def test_a_workload_setting_without_a_text_form_is_refused():
-    arguments = ["vm", "create", "web", "--disk=root", "--driver=workload", "--workload=aging-passes=4K"]
-    assert "only in a scenario" in cli.expect_error(*arguments, exit_code=2)
-
-
 def test_the_version_is_that_of_the_latest_section_of_the_changelog():
     changelog = (Path(__file__).parents[3] / "CHANGELOG.md").read_text()
     assert re.search(r"^## (.*)", changelog, re.MULTILINE)[1] == cli.run_json("--version")["version"]

@@ -112,3 +112,11 @@ def test_history_explains_a_crash_a_storage_stall_and_a_drain(cluster):
     cluster.expect_error("vm", "history", "vm", "--since", "1h", "--until", "2h", exit_code=2)
     cluster.expect_error("vm", "history", "vm", "--since", "yesterday", exit_code=2)
     assert "does not exist" in cluster.expect_error("vm", "history", "other")
+
+
+def test_a_list_setting_of_a_workload_fills_its_own_field(cluster):
+    cluster.run_json("disk", "create", "root", "--size=16MiB")
+    vm = cluster.run_json("vm", "create", "web", "--disk=root", "--driver=workload", "--stopped",
+                          "--workload=aging-passes=4K:8K")
+    workload = vm["spec"]["workload"]
+    assert (workload["aging_passes"], workload["sizes"]) == ([{"bytes": 4096, "stride_bytes": 8192}], [])
