@@ -80,6 +80,11 @@ Task<Result<std::shared_ptr<Group>>> create_vm_group(LeadershipTerm& term, store
   co_return group;
 }
 
+// Whether the record is that of a domain that ran at its adoption, and has had no owner since.
+bool may_run_unsupervised(const stored::Group& record) {
+  return record.vm().qemu().has_domain() && record.last_host().empty() && record.is_preferred_host_required();
+}
+
 GracePeriods get_grace_periods(bool discard_if_full) {
   return discard_if_full ? GracePeriods::kSkip : GracePeriods::kApply;
 }
@@ -125,10 +130,7 @@ Result<std::vector<std::string>> parse_anti_affinity_groups(
 
 void record_start(stored::Group& record, const std::string& host_name) {
   record.set_should_run(true);
-  // A domain that has had no owner may still run where its adoption has found it.
-  if (!host_name.empty() || !record.vm().qemu().has_domain()) {
-    record.set_is_preferred_host_required(!host_name.empty());
-  }
+  record.set_is_preferred_host_required(!host_name.empty() || may_run_unsupervised(record));
   if (!host_name.empty()) {
     record.set_preferred_host(host_name);
   }
@@ -136,7 +138,7 @@ void record_start(stored::Group& record, const std::string& host_name) {
 
 void record_stop(stored::Group& record) {
   record.set_should_run(false);
-  record.clear_is_preferred_host_required();
+  record.set_is_preferred_host_required(may_run_unsupervised(record));
 }
 
 Task<Result<>> start_locked_vm(LeadershipTerm& term, Group& group, std::string host_name) {

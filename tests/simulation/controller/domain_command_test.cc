@@ -74,6 +74,17 @@ TEST_F(DomainAdoptionTest, PendingAdoptionBootsNoSecondCopyWhileItsHostIsDown) {
   expect_running("linux", 0);
 }
 
+TEST_F(DomainAdoptionTest, StartAfterASupersededAdoptionBootsNoSecondCopy) {
+  start_unanswered_command("AdoptVm", kAdoptRequest);
+  wait_until_down("host-0");
+  start_call("StopVm", "name: 'linux'");
+  ASSERT_EQ(wait_for_state("AdoptVm", 3min), v1::COMMAND_STATE_SUPERSEDED);
+  EXPECT_TRUE(is_refused("StartVm", "name: 'linux'", kFailedPrecondition, "host-0"));
+  resume_host(0);
+  ASSERT_TRUE(wait_until([&] { return try_call("StartVm", "name: 'linux'").has_value(); }));
+  expect_running("linux", 0);
+}
+
 class DomainCommandTest : public DomainAdoptionTest {
  protected:
   DomainCommandTest() { call("AdoptVm", kAdoptRequest); }
