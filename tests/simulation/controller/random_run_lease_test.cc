@@ -5,7 +5,7 @@
 namespace handoff::sim {
 namespace {
 
-constexpr size_t kVmCount = 4;
+constexpr size_t kLeasedVmCount = 4;
 
 // Combines the events that outdate the controller's knowledge of run leases. The fixture fails the test if
 // two guests of a VM execute at once. The parameter is the seed.
@@ -18,7 +18,7 @@ class RandomRunLeaseTest : public testing::WithParamInterface<uint64_t>, public 
   void start_random_command() {
     static constexpr auto kMethodNames = std::to_array({"MigrateVm", "StopVm", "StartVm", "StartVm"});
     const char* method_name = kMethodNames[draw_index(kMethodNames.size())];
-    start_call(method_name, fmt::format("name: 'vm-{}'", draw_index(kVmCount)));
+    start_call(method_name, fmt::format("name: 'vm-{}'", draw_index(kLeasedVmCount)));
   }
 
   void inject_random_fault() {
@@ -67,7 +67,7 @@ class RandomRunLeaseTest : public testing::WithParamInterface<uint64_t>, public 
 };
 
 TEST_P(RandomRunLeaseTest, AtMostOneGuestOfAVmExecutes) {
-  for (size_t index = 0; index < kVmCount; ++index) {
+  for (size_t index = 0; index < kLeasedVmCount; ++index) {
     create_vm(fmt::format("vm-{}", index), "");
   }
   backups_.push_back(create_backup());
@@ -81,7 +81,7 @@ TEST_P(RandomRunLeaseTest, AtMostOneGuestOfAVmExecutes) {
     end_faults();
     simulation.run_for(2min);
   }
-  for (size_t index = 0; index < kVmCount; ++index) {
+  for (size_t index = 0; index < kLeasedVmCount; ++index) {
     const std::string name = fmt::format("vm-{}", index);
     call("StartVm", "name: '" + name + "'");
     EXPECT_TRUE(is_running_as_recorded(name)) << get_vm(name).DebugString();
