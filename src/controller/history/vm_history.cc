@@ -71,7 +71,9 @@ std::string describe_state(const TermContext& context, const Group& group, v1::V
   std::string reason = state == v1::VM_STATE_RUNNING ? "" : get_vm_reason(context, group);
   if (state == v1::VM_STATE_UNKNOWN) {
     reason = "the host does not report";
-  } else if (state == v1::VM_STATE_STARTING && (group.record.has_owner() || group.record.is_abandoned())) {
+  } else if (state == v1::VM_STATE_STARTING &&
+             ((group.record.has_owner() && !group.record.opening_host().empty()) ||
+              group.record.is_abandoned())) {
     reason = fmt::format("host {} has lost the VM", group.record.last_host());
   }
   return wire::get_enum_name(state) +
@@ -130,6 +132,10 @@ void VmHistory::record_state(const Group& group) {
   // Without is_owner_down, a new leader has not yet heard from the host.
   if ((state == v1::VM_STATE_UNKNOWN && !is_owner_down) || state == v1::VM_STATE_STOPPING ||
       events_.has_state(group.get_id(), state)) {
+    return;
+  }
+  // The reconciler has yet to tell a crash from a power-off.
+  if (state == v1::VM_STATE_STARTING && owner && has_guest_ended(*owner, group) && !record.needs_restart()) {
     return;
   }
   const auto add_state = [&](v1::VmState added_state, Duration age) {
