@@ -21,3 +21,9 @@ These were compared by reading. No timing was measured.
 | | **`StorageRepair`, `LogRepair`, `MoveSelector`, `ReplicaHealthTracker`** | A `LogRepair` lives for one stage of one log, so the log and the stage are its fields. |
 | Cycles | Setters | Each caller had to handle a missing callback. |
 | | **Constructor arguments in `LeadershipTerm`** | The cycles remain, but one file shows them. A queue runs no handler before the term is constructed. |
+
+## What the ranks broke
+
+The ranks put first the logs that have lost one member while another lags. Their rebuilds wait for that member, and took every slot: beside a server
+that wrote 64 KiB/s, none of 81 other logs was rebuilt within 20 s (simulated, `RebuildDoesNotWaitForTheCatchUpsOfAnotherServer`). Such rebuilds now
+have a queue for each lagging server, and more than half of the 81 finish in that time.

@@ -1,4 +1,6 @@
 handoff_add_library(handoff_scale_simulation handoff_test_fleet OpenSSL::Crypto PkgConfig::isal)
+# scenario_simulation has no --wrap options, so it must not link the objects that refer to checksum_wrappers.cc.
+set_target_properties(handoff_scale_simulation PROPERTIES UNITY_BUILD OFF)
 handoff_add_test_program(scale_simulation handoff_scale_simulation handoff_removable_guards CLI11::CLI11)
 # checksum_wrappers.h explains these.
 target_link_options(scale_simulation PRIVATE LINKER:--wrap=crc32_iscsi,--wrap=EVP_Digest)
