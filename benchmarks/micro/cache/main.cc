@@ -144,10 +144,10 @@ void compare_with_lru(double zipf_exponent, double scan_fraction) {
     const bool is_scan = std::bernoulli_distribution(scan_fraction)(random);
     const uint64_t index = is_scan ? kBlockCount + step : zipf(random);
     RangeList missing;
-    table.read_range(get_block_range(index), {.is_counted = true}, missing);
+    table.read_range(get_block_range(index), {.accounting = ReadAccounting::kCounted}, missing);
     if (!missing.empty()) {
       table.evict_blocks(free_blocks.empty() ? 1 : 0, free_blocks);
-      table.fill_range(get_block_range(index), nullptr, /*is_counted=*/true, free_blocks);
+      table.fill_range(get_block_range(index), nullptr, ReadAccounting::kCounted, free_blocks);
     }
     const bool is_lru_hit = lru.access_block(index);
     if (!is_scan && step >= kOperationCount) {

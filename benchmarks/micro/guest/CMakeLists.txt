@@ -1,2 +1,2 @@
-handoff_add_test_program(guest_benchmark handoff_host_drivers handoff_measurement handoff_simulator)
+handoff_add_test_program(guest_benchmark handoff_host_drivers handoff_measurement handoff_production_guards handoff_simulator)
 add_dependencies(guest_benchmark handoff-guest-test-build)

@@ -4,6 +4,7 @@ set_target_properties(handoff_scale_simulation PROPERTIES UNITY_BUILD OFF)
 handoff_add_test_program(scale_simulation handoff_scale_simulation handoff_removable_guards CLI11::CLI11)
 # checksum_wrappers.h explains these.
 target_link_options(scale_simulation PRIVATE LINKER:--wrap=crc32_iscsi,--wrap=EVP_Digest)
+set_source_files_properties(checksum_wrappers.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 # The daemons' allocator. A sanitizer has its own.
 if(NOT HANDOFF_SANITIZE)
   target_link_libraries(handoff_scale_simulation PRIVATE PkgConfig::tcmalloc)

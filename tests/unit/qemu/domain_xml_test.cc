@@ -21,7 +21,7 @@ std::string make_xml(const std::string& devices) {
                      devices);
 }
 
-hypervisor::VmConfig make_config(const std::string& directory) {
+hypervisor::VmConfig make_domain_config(const std::string& directory) {
   hypervisor::VmConfig config{.disks = {{.disk_name = "root.0.x",
                                          .socket_path = directory + "/nbd-1.sock",
                                          .export_name = "root.0.x.0.0123456789abcdef"}}};
@@ -32,8 +32,9 @@ hypervisor::VmConfig make_config(const std::string& directory) {
 TEST(DomainXmlTest, RewritingLeavesNoTraceOfAnEarlierHost) {
   const std::string definition = make_definition_xml(make_xml(kRootDisk)).value();
   const std::string first =
-      rewrite_domain_xml(definition, make_config("/first"), {"/first/1"}, {"-incoming", "defer"}).value();
-  const std::string second = rewrite_domain_xml(first, make_config("/a&b"), {"/a&b/2"}, {}).value();
+      rewrite_domain_xml(definition, make_domain_config("/first"), {"/first/1"}, {"-incoming", "defer"})
+          .value();
+  const std::string second = rewrite_domain_xml(first, make_domain_config("/a&b"), {"/a&b/2"}, {}).value();
   for (const char* text : {"/first", "-incoming", "handoff.sock"}) {
     EXPECT_THAT(second, Not(HasSubstr(text)));
   }
