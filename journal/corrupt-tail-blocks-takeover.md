@@ -26,4 +26,4 @@ An operator can stop the server with the corrupt record, declare it lost, and ru
 On real processes, the disk then had its flushed data, and the server rejoined with an identical replica. That run also showed that no message named the
 server, so the acquiring host now logs why it cannot recover a log.
 
-**Test.** The argument was checked again, and holds: the case is in the [fault model](../docs/internals/verification.md#cases-without-a-fix), which names the tests of both executions.
+**Test.** The argument was checked again, and holds: the case is in the [fault model](../docs/concepts/fault-model.md#cases-without-a-fix), which names the tests of both executions.

@@ -25,4 +25,4 @@ No safe fix was found. The source would have to prove that the rebooted replica 
 | Waiting for the destination's run lease to end | That excludes two running copies, but the destination may have run the guest and answered its clients. The source would continue from an older memory. |
 | The restarted destination | It has no record of whether its previous process resumed. Storing one first would add a local sync to every pause, and help only if that host returns within 30 s. |
 
-**Test.** The argument was checked again, and holds: the case is in the [fault model](../docs/internals/verification.md#cases-without-a-fix), which names the tests of both executions.
+**Test.** The argument was checked again, and holds: the case is in the [fault model](../docs/concepts/fault-model.md#cases-without-a-fix), which names the tests of both executions.

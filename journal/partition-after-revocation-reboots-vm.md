@@ -23,4 +23,4 @@ Only the destination knows which message came first. It may also have crashed, s
 | Wait longer, or let the destination repeat `SURRENDERED` for longer than 300 ms | A longer partition leaves the same case. A longer wait also lengthens the pause when the destination has crashed. |
 | The destination keeps its copy until the source acknowledges the answer | It still may not run that copy, because the source may have received the answer and resumed. |
 
-**Test.** The argument was checked again, and holds: the case is in the [fault model](../docs/internals/verification.md#cases-without-a-fix), which names the tests of both executions.
+**Test.** The argument was checked again, and holds: the case is in the [fault model](../docs/concepts/fault-model.md#cases-without-a-fix), which names the tests of both executions.

@@ -130,7 +130,7 @@ A name without a suite is in the same suite. Tests that kept their steps under a
 | `UnansweredCommandTest`: `TakeoverThatNever...`, `DetachmentThatFails...`, `GuestOfAFailedStart...`, `StopFails...`, `StopThatNever...` | `TakeoverThatHasNotArrived...`, `UnansweredDetachment...`, `GuestOfAPendingStart...`, `StopReports...`, `PendingStop...` |
 | `InterruptedCloseTest` (3) | `NextLeaderCompletesADetachment`, `StartAfterAnInterruptedStop...`, `CreationAfterAnInterruptedDeletion...` |
 | `GracefulStopTest.RefusesToDetach...`, `HandoffTest.RepeatedStart...`, `FailedTakeoverTest...WhoseCommandExpires...` | `DetachmentOfADisk...IsPending...`, `StartFindsAnOwner...`, `...ThatIsClosedDuringTheLeaseWait` |
-| `FailedTakeoverTest...ThatCrashes...`, `RevocationTest.SourceKeeps...`, `UnconfirmedResumeTest...AfterAReboot`, `RecoveryTest.CorruptUncommittedTail...` | The tests of [the cases without a fix](../docs/internals/verification.md#cases-without-a-fix) |
+| `FailedTakeoverTest...ThatCrashes...`, `RevocationTest.SourceKeeps...`, `UnconfirmedResumeTest...AfterAReboot`, `RecoveryTest.CorruptUncommittedTail...` | The tests of [the cases without a fix](../docs/concepts/fault-model.md#cases-without-a-fix) |
 | `AbortTest...OfVersion01`, `MachineSelectionTest` (2), `test_qemu_write_cache.py` (2) | `AbortTest...AnAdoptedGuest`, `AGuestWithTheFirstDeviceSet...`, `test_qemu_outdated_guest.py`. Such guests are refused. |
 | `ClusterIdTest.UpgradeFromVersion1...` | None. Running servers of version 0.1 are no longer supported. |
 
@@ -146,4 +146,4 @@ A name without a suite is in the same suite. Tests that kept their steps under a
 | `storage_reboot_blocks_takeover`, `clock_drift_blocks_takeover`, `stalled_server_stays_full`, `recovery_during_attach_times_out`, `in_doubt_source_blocks_restart` | Their former expected failures | The same steps failed at `1200ce2`. |
 | `repeated_outages_prolong_copy` | `MemoryCopyIsProlongedByAtMostTheConvergeTimeout` | With the same faults, the migration completed late at `1200ce2`. It must now be refused. |
 | `detach_refused_after_unanswered_attach` | `DetachmentNeedsNoTakeoverIfTheUnrecordedOwnerHasRestarted` | It requires the attach to complete after the crashes. It was not run without the fix. |
-| `unfinished_takeover_ends_owner`, `in_doubt_rebooted_replica_kills_vm`, `partition_after_revocation_reboots_vm`, `corrupt_tail_blocks_takeover`, `cleanup_freezes_reading_old_guest` | [In the fault model](../docs/internals/verification.md#cases-without-a-fix), with tests of the safe behavior | The review found no error in the arguments. |
+| `unfinished_takeover_ends_owner`, `in_doubt_rebooted_replica_kills_vm`, `partition_after_revocation_reboots_vm`, `corrupt_tail_blocks_takeover`, `cleanup_freezes_reading_old_guest` | [In the fault model](../docs/concepts/fault-model.md#cases-without-a-fix), with tests of the safe behavior | The review found no error in the arguments. |

@@ -1,6 +1,6 @@
 # A takeover that fails after its record ends the owner
 
-Such a takeover is now [pending](command-outcomes.md), and completes. The rest is in the [fault model](../docs/internals/verification.md#cases-without-a-fix).
+Such a takeover is now [pending](command-outcomes.md), and completes. The rest is in the [fault model](../docs/concepts/fault-model.md#cases-without-a-fix).
 
 **Found by** a review of [the check before a takeover](takeover-beside-lagging-member-ends-owner.md), model-run, and reproduced in the simulation. It has no script.
 

@@ -1,6 +1,6 @@
 """A running cluster of the previous release upgrades under verified load.
 
-HANDOFF_RELEASE_BUILD_DIR names the build directory of that release. docs/guides/deployment.md has the steps.
+HANDOFF_RELEASE_BUILD_DIR names the build directory of that release. docs/upgrading.md has the steps.
 """
 
 import concurrent.futures
