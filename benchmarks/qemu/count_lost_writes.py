@@ -3,7 +3,7 @@
 
 No program of handoff takes part. The guest increments a word in each page of a window that moves through its
 RAM. Both processes map their RAM from files, which are compared while neither runs the guest.
-QEMU_PROGRAM selects the QEMU. See journal/emulated-migration-loses-ram-writes.md.
+QEMU_PROGRAM selects the QEMU. See journal/bugs/qemu/emulated-migration-loses-ram-writes.md.
 """
 
 import argparse

@@ -1,13 +1,0 @@
-# `storage decommission` accepted a down server that has an incomplete log
-
-**Found by** an independent test of the [fix for incomplete logs](unadoptable-log-blocks-maintenance.md), model-run (`decommission_ignores_incomplete_log_of_down_server.py`).
-
-**How it showed.** The server returned as decommissioning with `replica_count` 0, while it had a replica that no repair moves.
-
-**Cause.** That fix counted only the servers that answered the search as having a replica.
-
-**Fix.** `storage decommission` and `storage check-reboot` also count the servers in the log's membership.
-
-**Cost.** A member that has lost its replica is refused too.
-
-**Test.** `IncompleteCloneTest.MemberThatDoesNotAnswerIsNotDecommissioned`
