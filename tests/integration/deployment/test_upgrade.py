@@ -14,6 +14,7 @@ import pytest
 
 from harness.cluster import LONG_HANDOFF_LIMITS
 from harness.command_history import CommandHistory
+from harness.domain import start_libvirt_cluster
 from harness.nbd_client import connect_to_export
 from harness.polling import wait_until
 from harness.programs import get_program_path
@@ -188,3 +189,18 @@ def test_guests_run_and_migrate_throughout_an_upgrade(make_cluster, tmp_path, qe
     assert guest.find_process(vm["host"]).read_identity() == (vm["spec"]["qemu"]["uuid"], ["raw", "root"])
     cluster.run_json("vm", "stop", "linux")
     cluster.wait_until_replicas_match()
+
+
+def test_a_libvirt_guest_of_the_previous_release_survives_an_upgrade_and_migrates(make_libvirtd,
+                                                                                  make_cluster):
+    libvirtds = [make_libvirtd(f"host-{index}").start() for index in (0, 1)]
+    cluster = start_libvirt_cluster(select_previous_release(make_cluster()), libvirtds)
+    guest = QemuGuest(cluster, driver="libvirt", rewrite_memory_mib=4)
+    for name in ["controller-0", "storage-0", "storage-1", "storage-2", "host-1"]:
+        upgrade_node(cluster, name)
+        wait_for_healthy_replicas(cluster)
+    upgrade_node(cluster, "host-0")
+    guest.assert_runs_only_on("host-0")
+    for host in ["host-1", "host-0"]:
+        guest.migrate_to(host)
+    guest.assert_file_system_is_clean()
