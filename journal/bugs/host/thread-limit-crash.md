@@ -8,8 +8,9 @@
 opened again.
 
 **Fix.** A page region leaves the faults to its user. A worker pool has one thread from its start, and queues for the existing threads if it
-gets no other. RocksDB opens its files on the calling thread.
+gets no other. RocksDB opens its files on the calling thread. A memory transfer runs on the shard's own thread, and a call of libvirt fails
+until its client has a thread.
 
 **Cost.** One idle thread for each pool.
 
-**Test.** `ThreadFailureTest`
+**Test.** `ThreadFailureTest`, `LibvirtClientTest`

@@ -85,7 +85,7 @@ struct ShardGroup::State {
   std::vector<std::unique_ptr<UringRuntime>> runtimes;
 };
 
-Result<std::unique_ptr<ShardGroup>> ShardGroup::start(const ShardGroupOptions& options) {
+Result<std::unique_ptr<ShardGroup>> ShardGroup::start(const ShardGroupOptions& options) try {
   if (options.shard_count == 0) {
     return make_error(ErrorCode::kInvalidArgument, "shard_count must be at least 1");
   }
@@ -108,6 +108,9 @@ Result<std::unique_ptr<ShardGroup>> ShardGroup::start(const ShardGroupOptions& o
     state.runtimes.push_back(std::make_unique<UringRuntime>(*loops[index], index, *state.peer_transport));
   }
   return group;
+} catch (const std::system_error& error) {
+  // Each loop and each worker pool starts a thread.
+  return make_error(ErrorCode::kUnavailable, "cannot create a thread: {}", error.what());
 }
 
 ShardGroup::ShardGroup() : state_(std::make_unique<State>()) {}

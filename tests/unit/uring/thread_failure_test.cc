@@ -1,39 +1,19 @@
 #include <gtest/gtest.h>
-#include <pthread.h>
 
 #include <atomic>
 
 #include "base/common/sizes.h"
+#include "base/io/sync.h"
 #include "base/memory/page_region.h"
+#include "base/runtime/shard_group.h"
+#include "base/runtime/transfer_threads.h"
 #include "base/uring/worker_pool.h"
+#include "tests/support/thread_creation_failure.h"
 
 namespace handoff::uring {
 namespace {
 
-// While it exists, pthread_create fails, because the default stack exceeds the address space. Unlike
-// RLIMIT_NPROC, that also applies to root.
-class ThreadCreationFailure {
- public:
-  ThreadCreationFailure() {
-    pthread_getattr_default_np(&attributes_);
-    pthread_attr_getstacksize(&attributes_, &stack_size_);
-    set_stack_size(size_t{1} << 60);
-    EXPECT_THROW(std::jthread([] {}), std::system_error);
-  }
-  ~ThreadCreationFailure() {
-    set_stack_size(stack_size_);
-    pthread_attr_destroy(&attributes_);
-  }
-
- private:
-  void set_stack_size(size_t size) {
-    pthread_attr_setstacksize(&attributes_, size);
-    pthread_setattr_default_np(&attributes_);
-  }
-
-  pthread_attr_t attributes_{};
-  size_t stack_size_ = 0;
-};
+using test::ThreadCreationFailure;
 
 TEST(ThreadFailureTest, AWorkerPoolRunsEveryFunction) {
   std::atomic<int> run_count = 0;
@@ -53,6 +33,20 @@ TEST(ThreadFailureTest, APageRegionGrows) {
   for (size_t used_size = 0; used_size < region.size(); used_size += kMiB) {
     EXPECT_NO_THROW(region.populate_after(used_size));
   }
+}
+
+TEST(ThreadFailureTest, ATransferRunsOnTheCallersThread) {
+  const auto shards = ShardGroup::start({}).value();
+  TransferThreads transfer_threads;
+  const ThreadCreationFailure failure;
+  shards->run_and_wait(0, [&]() -> Task<> {
+    const Future<std::thread::id> thread_id;
+    const auto record_thread_id = [&]() -> Task<> {
+      co_return thread_id.set_value(std::this_thread::get_id());
+    };
+    const TaskRunner::Handle handle = transfer_threads.start_task(record_thread_id());
+    EXPECT_EQ(co_await thread_id.wait(), std::this_thread::get_id());
+  });
 }
 
 }  // namespace

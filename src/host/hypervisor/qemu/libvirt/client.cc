@@ -27,16 +27,37 @@ void delete_stop_promise(void* context) {
   delete static_cast<StopPromise*>(context);
 }
 
-// libvirt's event loop delivers events and answers the server's keepalive messages.
+Result<> start_detached_thread(std::function<void()> function) {
+  try {
+    std::thread(std::move(function)).detach();
+  } catch (const std::system_error& error) {
+    return make_error(ErrorCode::kUnavailable, "cannot create a thread for libvirt: {}", error.what());
+  }
+  return {};
+}
+
 void initialize_library() {
   virInitialize();
   // The default handler prints each error.
   virSetErrorFunc(nullptr, [](void* /*context*/, virErrorPtr /*error*/) {});
   virEventRegisterDefaultImpl();
-  std::thread([] {
-    while (virEventRunDefaultImpl() == 0) {
-    }
-  }).detach();
+}
+
+// libvirt's event loop delivers events and answers the server's keepalive messages. A process has only one.
+Result<> start_event_loop() {
+  static std::once_flag initialized;
+  std::call_once(initialized, initialize_library);
+  static std::mutex mutex;
+  static bool is_started = false;
+  const std::scoped_lock lock(mutex);
+  if (!is_started) {
+    RETURN_IF_ERROR(start_detached_thread([] {
+      while (virEventRunDefaultImpl() == 0) {
+      }
+    }));
+    is_started = true;
+  }
+  return {};
 }
 
 }  // namespace
@@ -69,8 +90,7 @@ Result<std::shared_ptr<virConnect>> Session::get_connection() {
   if (uri_.empty()) {
     return make_error(ErrorCode::kFailedPrecondition, "the libvirt driver needs the host option libvirt-uri");
   }
-  static std::once_flag initialized;
-  std::call_once(initialized, initialize_library);
+  RETURN_IF_ERROR(start_event_loop());
   if (!connection_ || virConnectIsAlive(connection_.get()) != 1) {
     virConnectPtr connection = virConnectOpen(uri_.c_str());
     if (connection == nullptr) {
@@ -124,8 +144,17 @@ void Mailbox::close() {
   runtime_ = nullptr;
 }
 
-Client::Client(std::shared_ptr<Mailbox> mailbox, std::string uri) : mailbox_(std::move(mailbox)) {
-  std::thread([queue = queue_, session = Session(std::move(uri))]() mutable {
+Client::Client(std::shared_ptr<Mailbox> mailbox, std::string uri)
+    : mailbox_(std::move(mailbox)), uri_(std::move(uri)) {
+  std::ignore = start_thread();
+}
+
+Result<> Client::start_thread() {
+  if (has_thread_) {
+    return {};
+  }
+  RETURN_IF_ERROR(start_detached_thread([queue = queue_, uri = uri_] {
+    Session session(uri);
     while (true) {
       std::unique_lock lock(queue->mutex);
       queue->changed.wait(lock, [&] { return !queue->functions.empty(); });
@@ -137,10 +166,13 @@ Client::Client(std::shared_ptr<Mailbox> mailbox, std::string uri) : mailbox_(std
       }
       function(session);
     }
-  }).detach();
+  }));
+  has_thread_ = true;
+  return {};
 }
 
 void Client::enqueue(std::function<void(Session&)> function) {
+  std::ignore = start_thread();
   const std::scoped_lock lock(queue_->mutex);
   queue_->functions.push_back(std::move(function));
   queue_->changed.notify_one();

@@ -58,7 +58,8 @@ class Mailbox {
 };
 
 // Runs blocking calls of libvirt in order, on a thread and a connection of its own. They have no timeout, so
-// a frozen libvirtd would exhaust the runtime's worker threads and prevent the daemon's exit.
+// a frozen libvirtd would exhaust the runtime's worker threads and prevent the daemon's exit. While the
+// system refuses that thread, each method tries to create it, `call` fails, and the queued functions wait.
 class Client {
  public:
   Client(std::shared_ptr<Mailbox> mailbox, std::string uri);
@@ -73,6 +74,7 @@ class Client {
   // Returns the Result of function(Session&). If the caller is cancelled before its start, it does not run.
   template <typename Function>
   Task<std::invoke_result_t<Function&, Session&>> call(Function function) {
+    CO_RETURN_IF_ERROR(start_thread());
     const Future<std::invoke_result_t<Function&, Session&>> result;
     const auto caller = std::make_shared<bool>();
     enqueue([result, mailbox = mailbox_, weak_caller = std::weak_ptr(caller),
@@ -92,8 +94,13 @@ class Client {
     std::deque<std::function<void(Session&)>> functions;
   };
 
+  // Has no effect after its first success.
+  Result<> start_thread();
+
   std::shared_ptr<Mailbox> mailbox_;
+  const std::string uri_;
   std::shared_ptr<Queue> queue_ = std::make_shared<Queue>();
+  bool has_thread_ = false;
 };
 
 }  // namespace handoff::qemu
