@@ -2,6 +2,7 @@
 
 // The methods of a handoff's destination. Method IDs are part of the wire format.
 
+#include "base/common/clock.h"
 #include "base/common/identifiers.h"
 #include "base/rpc/method.h"
 #include "protocol/host.pb.h"

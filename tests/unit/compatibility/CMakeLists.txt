@@ -1,0 +1,1 @@
+handoff_add_test(compatibility_test handoff_controller_state handoff_host handoff_qemu_driver handoff_storage)
