@@ -118,6 +118,38 @@ TEST_F(RefusedRecordTest, DiscardThatFreesNothingCostsOneEpoch) {
   EXPECT_TRUE(first_host.can_serve());
 }
 
+// The refused write is small enough to share an append with the discard, which the servers then store without
+// an acknowledgement.
+class SmallRefusedRecordTest : public RefusedRecordTest {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(acquire_group(first_host));
+    while (commits.size() < 80) {
+      start_next_write();
+      ASSERT_OK(first_host.run(commits.back().wait()));
+    }
+    constexpr uint64_t kBlocksPerWrite = 4;
+    for (uint64_t index = 0; simulation.run_until([&] { return commits.back().is_ready(); }, 5s); ++index) {
+      ASSERT_LT(index, 10'000);
+      const uint64_t offset = 80 * kBlocksPerRecord + index * kBlocksPerWrite;
+      const uint64_t block_index = get_block_index(offset / kBlocksPerRecord) + offset % kBlocksPerRecord;
+      commits.push_back(first_host.node.call([&] {
+        return append_blocks(first_host.group->get_disk(0), block_index, 1, wire::TRAFFIC_CLASS_GUEST,
+                             kBlocksPerWrite);
+      }));
+    }
+  }
+};
+
+TEST_F(SmallRefusedRecordTest, DiscardFreesSpace) {
+  const auto discarded = start_discard(list_first_records(48));
+  ASSERT_OK(first_host.run(discarded.wait(), 10s));
+  EXPECT_OK(first_host.run(commits.back().wait()));
+  // A server that had no room for a committed write receives the discard only through a repair.
+  EXPECT_OK(storage.get_admin_node().run(repair::synchronize_log(storage.get_admin_pool(), get_data_log())));
+  expect_identical_replicas();
+}
+
 // Server 0 is smaller, and lacks committed records that it has no room for.
 class LaggingFullServerTest : public RefusedRecordTest {
  protected:
