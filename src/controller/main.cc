@@ -73,6 +73,10 @@ int main(int argc, char** argv) {
                      {2s, 365 * 24h});
   flags.add_duration("replica-scan-interval", options.controller.replica_scan_interval,
                      "Time between searches for missing and lagging replicas", {1s, 24h});
+  flags.add_integer("max-finished-migrations", options.controller.max_finished_migration_count,
+                    "Finished migrations that the catalog keeps", {100, 100'000});
+  flags.add_integer("max-audit-events", options.controller.max_audit_event_count,
+                    "Audit events that the catalog keeps", {100, 100'000});
   flags.add_custom(
       "new-cluster", "false",
       "true if no storage server has joined yet: the first term then creates the catalog without "

@@ -22,6 +22,9 @@ struct ControllerOptions {
   // The replicas of a storage server that has not reported for this long are rebuilt on other servers.
   Duration storage_down_timeout = 10min;
   Duration replica_scan_interval = 30s;
+  // Above these counts, each new record erases up to two of the oldest.
+  uint64_t max_finished_migration_count = 20'000;
+  uint64_t max_audit_event_count = 10'000;
 };
 
 }  // namespace handoff::controller

@@ -613,7 +613,8 @@ void MigrationManager::finish_migration(Group& group, wire::MigrationStatus stat
            wire::get_enum_name(migration->status().outcome()), migration->status().reason());
 
   const auto batch = inventory_.begin_batch();
-  if (finished_ids_.size() >= kMaxFinishedMigrationCount) {
+  for (int count = 0; count < 2 && finished_ids_.size() >= context_.options.max_finished_migration_count;
+       ++count) {
     erase_migration(*finished_ids_.begin());
   }
   finished_ids_.insert(MigrationId(migration->id()));

@@ -8,8 +8,6 @@
 
 namespace handoff::controller {
 
-inline constexpr size_t kMaxFinishedMigrationCount = 20'000;
-
 struct MigrationStatistics {
   size_t active_count = 0;
   // The remaining members cover the migrations that ended during this term.

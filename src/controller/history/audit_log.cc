@@ -5,7 +5,7 @@
 namespace handoff::controller {
 namespace {
 
-constexpr size_t kMaxEventCount = 10'000;
+constexpr size_t kMaxQueuedBatchCount = 10'000;
 // A runner calls PutRollout every second, so its handler records the operators' changes itself.
 constexpr std::array kUnauditedPrefixes{"Check", "Create",     "Get",  "List",
                                         "Plan",  "PutRollout", "Read", "Verify"};
@@ -27,7 +27,8 @@ bool is_audited(std::string_view method_name) {
 
 uint64_t record_call_start(const TermContext& context, const Caller& caller, const std::string& method_name,
                            const std::string& request_text) {
-  if (!context.inventory.check_writable() && context.inventory.get_queued_batch_count() > kMaxEventCount) {
+  if (!context.inventory.check_writable() &&
+      context.inventory.get_queued_batch_count() > kMaxQueuedBatchCount) {
     log_warning(
         "operator call without an audit event, because the catalog is read-only: operator={} method={} "
         "request={:?}",
@@ -47,7 +48,7 @@ uint64_t record_call_start(const TermContext& context, const Caller& caller, con
   *context.inventory.edit_record(events[event_id]) = event;
   log_info("operator call: event_id={} operator={} client={:?} method={} request={:?}", event_id,
            event.operator_name(), event.client(), method_name, event.request());
-  if (events.size() > kMaxEventCount) {
+  for (int count = 0; count < 2 && events.size() > context.options.max_audit_event_count; ++count) {
     context.inventory.erase_oldest_record(events);
   }
   return event_id;

@@ -144,7 +144,10 @@ def test_memory_and_descriptors_stay_constant_over_1000_failed_migrations(make_c
                 list(executor.map(fail_migration, names))
 
     # By default, tcmalloc keeps up to 4 MiB of freed memory for each thread, which would look like a leak.
-    cluster = make_cluster().start(environment={"TCMALLOC_MAX_TOTAL_THREAD_CACHE_BYTES": 0})
+    # So would the controller's histories, unless the first 100 migrations fill them.
+    cluster = make_cluster().start("--controller-option", "max-finished-migrations=100",
+                                   "--controller-option", "max-audit-events=100",
+                                   environment={"TCMALLOC_MAX_TOTAL_THREAD_CACHE_BYTES": 0})
     names = [f"vm-{index}" for index in range(5)]
     for name in names:
         cluster.create_workload_vm(name, disk_count=2, working_set="64K", initial_dirty="64K")
@@ -163,6 +166,7 @@ def test_memory_and_descriptors_stay_constant_over_1000_failed_migrations(make_c
         assert 10 * statistics.median(increments_kib) < 4096, increments_kib
         assert sum(increments_kib) < (12288 if pid in server_pids else 4096), increments_kib
         assert descriptor_counts[-1] < descriptor_counts[0] + 16
+    assert len(cluster.run_json("migration", "list")["migrations"]) == 100
 
     cluster.run_json("host", "drain", "host-0", *LONG_HANDOFF_LIMITS)
     for name in names:
