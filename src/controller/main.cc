@@ -75,6 +75,8 @@ int main(int argc, char** argv) {
                      "Time between searches for missing and lagging replicas", {1s, 24h});
   flags.add_integer("max-finished-migrations", options.controller.max_finished_migration_count,
                     "Finished migrations that the catalog keeps", {100, 100'000});
+  flags.add_integer("max-finished-commands", options.controller.max_finished_command_count,
+                    "Outcomes of commands that the catalog keeps", {100, 100'000});
   flags.add_integer("max-audit-events", options.controller.max_audit_event_count,
                     "Audit events that the catalog keeps", {100, 100'000});
   flags.add_custom(

@@ -24,6 +24,7 @@ struct ControllerOptions {
   Duration replica_scan_interval = 30s;
   // Above these counts, each new record erases up to two of the oldest.
   uint64_t max_finished_migration_count = 20'000;
+  uint64_t max_finished_command_count = 10'000;
   uint64_t max_audit_event_count = 10'000;
 };
 

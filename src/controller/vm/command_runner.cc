@@ -256,7 +256,8 @@ void CommandRunner::end_overrides(const Command& command, const Result<std::stri
 
 void CommandRunner::limit_outcome_count(uint64_t finished_id) {
   finished_ids_.push_back(finished_id);
-  if (finished_ids_.size() > kMaxFinishedCommandCount) {
+  for (int count = 0; count < 2 && finished_ids_.size() > context_.options.max_finished_command_count;
+       ++count) {
     const uint64_t oldest_id = finished_ids_.front();
     finished_ids_.pop_front();
     inventory_.edit_cluster()->set_max_forgotten_command_id(
@@ -286,7 +287,7 @@ Result<> CommandRunner::check_id_is_in_range(uint64_t id) const {
   if (id <= inventory_.cluster.max_forgotten_command_id()) {
     return make_error(ErrorCode::kNotFound,
                       "command {} is not pending, and only the latest {} outcomes are kept", id,
-                      kMaxFinishedCommandCount);
+                      context_.options.max_finished_command_count);
   }
   return {};
 }

@@ -7,8 +7,6 @@
 
 namespace handoff::controller {
 
-inline constexpr size_t kMaxFinishedCommandCount = 10'000;
-
 // The parts of a group that a command can claim. A host's name stands for its incoming export.
 inline constexpr char kOwnershipScope[] = "the ownership";
 inline constexpr char kPowerButtonScope[] = "the power button";

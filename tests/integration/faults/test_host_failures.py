@@ -146,6 +146,7 @@ def test_memory_and_descriptors_stay_constant_over_1000_failed_migrations(make_c
     # By default, tcmalloc keeps up to 4 MiB of freed memory for each thread, which would look like a leak.
     # So would the controller's histories, unless the first 100 migrations fill them.
     cluster = make_cluster().start("--controller-option", "max-finished-migrations=100",
+                                   "--controller-option", "max-finished-commands=100",
                                    "--controller-option", "max-audit-events=100",
                                    environment={"TCMALLOC_MAX_TOTAL_THREAD_CACHE_BYTES": 0})
     names = [f"vm-{index}" for index in range(5)]

@@ -57,7 +57,7 @@ TEST_F(CommandRecordTest, RequestThatArrivesAfterTheQueryForItsOutcomeHasNoEffec
 TEST_F(CommandRecordTest, ForgottenCommandIsNeitherRepeatedNorCalledRejected) {
   const uint64_t id = issue_id();
   ASSERT_OK(run_command(id, "CordonHost", "name: 'host-0'"));
-  for (size_t count = 0; count < controller::kMaxFinishedCommandCount; ++count) {
+  for (size_t count = 0; count < controller::ControllerOptions().max_finished_command_count; ++count) {
     start_call("UncordonHost", "name: 'host-0'");
   }
   simulation.run_for(10s);
@@ -74,7 +74,7 @@ TEST_F(CommandRecordTest, MistypedIdDoesNotExhaustTheIds) {
     EXPECT_ERROR(try_call("GetCommand", fmt::format("id: {}", id)), kNotFound);
     EXPECT_ERROR(run_command(id, "CordonHost", "name: 'host-0'"), kNotFound);
   }
-  for (size_t count = 0; count < controller::kMaxFinishedCommandCount + 2; ++count) {
+  for (size_t count = 0; count < controller::ControllerOptions().max_finished_command_count + 2; ++count) {
     start_call("UncordonHost", "name: 'host-0'");
   }
   simulation.run_for(10s);

@@ -28,7 +28,8 @@ class MistakeInjector:
         generator.shuffle(self.kinds)
 
     def inject_next(self):
-        self.faults.wait_for_repairs()
+        if not self.faults.admit_damage():
+            return
         inject = self.kinds.pop(0)
         self.kinds.append(inject)
         names = [name for name in self.faults.get_running_nodes() if name.startswith("storage")]
