@@ -193,6 +193,9 @@ Result<> ApiClient::check_is_not_replaced(const std::shared_ptr<grpc::Channel>& 
 
 Result<> ApiClient::call_leader(const MethodProperties& method, const Message& request, Message& response,
                                 const InterruptCheck& check_interrupt) const {
+  HANDOFF_CHECK(method.retry != Retry::kOnFailover || !api::is_recorded_command(method.name),
+                "Retry::kOnFailover would report the lost answer of a command as a rejection: method={}",
+                method.name);
   const TimePoint deadline = TimePoint::clock::now() + config_.pending_timeout;
   for (uint64_t command_id = 0;; std::this_thread::sleep_for(kProbeInterval)) {
     Result<> result = attempt_call(method, request, response, check_interrupt, command_id);

@@ -9,8 +9,8 @@
 
 namespace handoff::client {
 
-// Whether a call is repeated if the leader fails while the call is in progress. kIdempotentChange is
-// repeated like kOnFailover, but its interrupted attempt may have had an effect.
+// Whether a call is repeated if the leader fails while the call is in progress. kOnFailover is for
+// queries. kIdempotentChange is repeated likewise, but its interrupted attempt may have had an effect.
 enum class Retry { kNever, kOnFailover, kIdempotentChange };
 
 struct MethodProperties {
@@ -76,7 +76,7 @@ inline constexpr Method<v1::ListRequest, v1::DiskList> kListDisks{{"ListDisks", 
 inline constexpr Method<v1::NameRequest, v1::Disk> kGetDisk{{"GetDisk", Retry::kOnFailover}};
 inline constexpr Method<v1::NameRequest, wire::Empty> kDeleteDisk{{"DeleteDisk", Retry::kNever}};
 inline constexpr Method<v1::ResizeDiskRequest, v1::Disk> kResizeDisk{
-    {"ResizeDisk", Retry::kOnFailover, 5min}};
+    {"ResizeDisk", Retry::kIdempotentChange, 5min}};
 inline constexpr Method<v1::AttachDiskRequest, v1::Attachment> kAttachDisk{
     {"AttachDisk", Retry::kNever, 5min}};
 inline constexpr Method<v1::MigrateRequest, v1::Migration> kTransferDisk{{"TransferDisk", Retry::kNever, 1h}};
@@ -86,14 +86,14 @@ inline constexpr Method<v1::CreateVmRequest, v1::Vm> kCreateVm{{"CreateVm", Retr
 inline constexpr Method<v1::AdoptVmRequest, v1::Vm> kAdoptVm{{"AdoptVm", Retry::kNever, 5min}};
 inline constexpr Method<v1::NameRequest, wire::Empty> kReleaseVm{{"ReleaseVm", Retry::kNever, 5min}};
 inline constexpr Method<v1::VmDiskRequest, wire::ChangeDomainResponse> kAttachVmDisk{
-    {"AttachVmDisk", Retry::kOnFailover, 5min}};
+    {"AttachVmDisk", Retry::kIdempotentChange, 5min}};
 inline constexpr Method<v1::VmDiskRequest, wire::Empty> kDetachVmDisk{{"DetachVmDisk", Retry::kNever, 5min}};
 inline constexpr Method<v1::ListRequest, v1::VmList> kListVms{{"ListVms", Retry::kOnFailover}};
 inline constexpr Method<v1::NameRequest, v1::Vm> kGetVm{{"GetVm", Retry::kOnFailover}};
 inline constexpr Method<v1::VmHistoryRequest, v1::VmHistory> kGetVmHistory{
     {"GetVmHistory", Retry::kOnFailover}};
 inline constexpr Method<v1::SetVmAntiAffinityRequest, v1::Vm> kSetVmAntiAffinity{
-    {"SetVmAntiAffinity", Retry::kOnFailover}};
+    {"SetVmAntiAffinity", Retry::kIdempotentChange}};
 inline constexpr Method<v1::StartVmRequest, v1::Vm> kStartVm{{"StartVm", Retry::kNever, 5min}};
 inline constexpr Method<v1::NameRequest, v1::Vm> kStopVm{{"StopVm", Retry::kIdempotentChange, 1h}};
 inline constexpr Method<v1::NameRequest, v1::Vm> kShutDownVm{{"ShutDownVm", Retry::kIdempotentChange}};

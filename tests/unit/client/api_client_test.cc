@@ -65,6 +65,18 @@ class MockController : public v1::Controller::Service {
 
   Status CordonHost(ServerContext*, const v1::NameRequest*, v1::Host*) override { return handle_call(); }
 
+  Status ResizeDisk(ServerContext*, const v1::ResizeDiskRequest*, v1::Disk*) override {
+    return handle_call();
+  }
+
+  Status AttachVmDisk(ServerContext*, const v1::VmDiskRequest*, wire::ChangeDomainResponse*) override {
+    return handle_call();
+  }
+
+  Status SetVmAntiAffinity(ServerContext*, const v1::SetVmAntiAffinityRequest*, v1::Vm*) override {
+    return handle_call();
+  }
+
   // If there is a successor, it becomes the leader, and this controller answers nothing more.
   Status StopVm(ServerContext* context, const v1::NameRequest*, v1::Vm*) override {
     if (successor != nullptr) {
@@ -235,6 +247,24 @@ TEST_F(ApiClientTest, LossOfEveryLeaderLeavesOnlyTheOutcomeOfAChangeUnknown) {
   const auto change = create_client(0s)->call(kCordonHost);
   ASSERT_FALSE(change);
   EXPECT_THAT(change.error().message, HasSubstr("may have taken effect"));
+}
+
+TEST_F(ApiClientTest, LossOfEveryLeaderLeavesARepeatableCommandPending) {
+  MockController unlisted_controller;
+  leader_.successor = &unlisted_controller;
+  leader_.next_command_id = 100;
+  const auto expect_pending = [this](const auto& method) {
+    leader_.is_leader = true;
+    leader_.failing_call_number = leader_.call_count + 1;
+    const uint64_t command_id = leader_.next_command_id;
+    const auto result = create_client(0s)->call(method);
+    ASSERT_FALSE(result) << method.name;
+    EXPECT_EQ(result.error().code, ErrorCode::kPending) << method.name;
+    EXPECT_THAT(result.error().message, HasSubstr(fmt::format("handoff command wait {}", command_id)));
+  };
+  expect_pending(kResizeDisk);
+  expect_pending(kAttachVmDisk);
+  expect_pending(kSetVmAntiAffinity);
 }
 
 TEST_F(ApiClientTest, ContinuesAListOnTheNextLeader) {
