@@ -191,6 +191,9 @@ class SharedFileGuest:
                                 {"capabilities": [{"capability": name, "state": True} for name in names]})
         credentials = role if self._transport == "tls" else ""
         monitor.execute_command("migrate-set-parameters", {**MIGRATION_PARAMETERS, "tls-creds": credentials})
+        # Like handoff-host: in several passes, an older QEMU loses writes to an emulated guest's RAM.
+        if monitor.execute_command("query-version")["qemu"]["major"] < 9:
+            monitor.execute_command("migrate-set-parameters", {"downtime-limit": 0})
 
 
 def wait_until_verified(name: str, guest: Guest) -> None:

@@ -93,7 +93,6 @@ class WorkloadVm final : public VirtualMachine {
     co_return response.state().SerializeAsString();
   }
 
-
   Task<Result<>> load_state(std::string state) override {
     wire::GuestRequest request;
     if (!request.mutable_state()->ParseFromString(state)) {

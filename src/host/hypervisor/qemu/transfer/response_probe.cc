@@ -29,6 +29,7 @@ Task<> ResponseProbe::find_network_devices() {
 // Sends all commands at once, so that QEMU executes them before a later cont.
 void ResponseProbe::read_initial_counts() {
   std::vector<Task<Result<uint64_t>>> reads;
+  reads.reserve(initial_counts_.size());
   for (const auto& [path, count] : initial_counts_) {
     reads.push_back(count_requests(path));
   }
