@@ -51,3 +51,12 @@ variable stores have mode 0600, and write access to `qemu:///system` already equ
 - Starting a domain in a test took 85 s. libvirt probed QEMU again for each request, because `/dev/kvm` was usable for its probe but
   not for the QEMU user. Without the device it takes 1.7 s.
 - With AppArmor on an emulated host, libvirt needed more than the 12 s that a plain QEMU gets to prepare. A domain gets 60 s.
+- We took a guest's power-off for the end of its domain. libvirt implements `virsh reboot` as a power-off followed by a reset, so only the
+  exit of the process ends an adopted domain. For the same reason, a failed abort and a process that is missing after a restart ask libvirt for the cause.
+- We resized whichever device named the export. An overlay names its backing image too, and `block_resize` fails on a read-only node after the
+  size is recorded for good. The controller now asks libvirt for the disk's role first. Growing an overlay together with its base was not built.
+- To notice `virsh start` of a stopped VM, we considered a marker in the persistent definition, which only an installed hook would enforce, and an
+  automatic takeover, which a late report could turn into an unrequested boot. Instead, a stop asks the last host and is refused while the domain runs.
+- We gave adopted domains `ioeventfd=off`, like other guests. QEMU 7.2 then failed an assertion at the first pivot of a block copy in 4 of 4 runs with two
+  writing threads, against none in 196 pivots with `ioeventfd`. A lighter load on qcow2 files had not shown it in 177 pivots. Domains keep their setting,
+  and the admission measures their queues instead.

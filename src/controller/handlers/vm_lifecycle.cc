@@ -85,6 +85,22 @@ bool may_run_unsupervised(const stored::Group& record) {
   return record.vm().qemu().has_domain() && record.last_host().empty() && record.is_preferred_host_required();
 }
 
+// libvirt can start a domain without a handoff disk, and only an owner could stop that.
+Task<Result<>> check_no_unowned_guest(LeadershipTerm& term, const Group& group) {
+  if (!group.record.vm().qemu().has_domain() || group.record.has_owner()) {
+    co_return {};
+  }
+  const std::string host_name = group.record.vm().qemu().domain().host_name();
+  if (const auto domain = co_await term.groups.inspect_domain(group, host_name);
+      domain && domain->is_unsupervised()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "libvirt runs vm {} on host {} without handoff; take it over with 'vm start' first, "
+                         "or use 'virsh destroy'",
+                         group.get_name(), host_name);
+  }
+  co_return {};
+}
+
 GracePeriods get_grace_periods(bool discard_if_full) {
   return discard_if_full ? GracePeriods::kSkip : GracePeriods::kApply;
 }
@@ -186,6 +202,7 @@ Task<Result<>> complete_stop(LeadershipTerm& term, Group& group, bool discard_if
 Task<Result<>> stop_locked_vm(LeadershipTerm& term, Group& group, CommandAttempt& attempt,
                               const std::string& scope, bool discard_if_full) {
   if (!attempt.is_continuation()) {
+    CO_RETURN_IF_ERROR(co_await check_no_unowned_guest(term, group));
     // Such a host may be about to return with unflushed writes.
     if (const auto owner = term.inventory.find_host(group.record.owner().host());
         owner && (*owner)->is_timed_out && group.record.should_run() && !group.migration) {

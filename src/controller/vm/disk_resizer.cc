@@ -42,6 +42,25 @@ Task<Result<>> DiskResizer::check_owner(Group& group) {
   co_return {};
 }
 
+Task<Result<>> DiskResizer::check_device_can_grow(const Group& group, std::string disk_name) {
+  if (!group.record.vm().qemu().has_domain()) {
+    co_return {};
+  }
+  const bool is_running = group.record.has_owner();
+  const auto domain = co_await groups_.inspect_domain(
+      group, is_running ? group.record.owner().host() : group.record.vm().qemu().domain().host_name());
+  // The last host of a stopped VM may be gone.
+  if (!domain && is_running) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "cannot read the devices of vm {}: {}",
+                         group.get_name(), domain.error().message);
+  }
+  if (domain && domain->resize_blockers().contains(disk_name)) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "disk {} cannot grow while {} in vm {}", disk_name,
+                         sanitize_reason(domain->resize_blockers().at(disk_name)), group.get_name());
+  }
+  co_return {};
+}
+
 Task<Result<>> DiskResizer::resize_disk(Group& group, std::string disk_name, uint64_t size,
                                         CommandAttempt& attempt) {
   Disk& disk = inventory_.disks.at(disk_name);
@@ -50,6 +69,7 @@ Task<Result<>> DiskResizer::resize_disk(Group& group, std::string disk_name, uin
                          disk_name, size, disk.record.volume().size());
   }
   CO_RETURN_IF_ERROR(co_await check_owner(group));
+  CO_RETURN_IF_ERROR(co_await check_device_can_grow(group, disk_name));
   if (size > disk.record.volume().size()) {
     if (!group.record.incoming().empty()) {
       co_return make_error(

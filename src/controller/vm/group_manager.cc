@@ -274,15 +274,35 @@ Task<Result<>> GroupManager::fetch_domain(Group& group) {
   co_return record_domain(group, description.vm());
 }
 
-// The definition of a stopped domain may have been edited on its last host.
-Task<Result<>> GroupManager::fetch_stopped_domain(Group& group) {
+Task<Result<wire::InspectDomainResponse>> GroupManager::inspect_domain(const Group& group,
+                                                                       std::string host_name) {
   wire::InspectDomainRequest request;
   request.set_name(group.get_name());
-  const wire::LibvirtDomain& recorded = *request.mutable_recorded() =
-      omit_domain_contents(group.record.vm()).qemu().domain();
+  *request.mutable_recorded() = omit_domain_contents(group.record.vm()).qemu().domain();
+  return host_client_.call(std::move(host_name), wire::kInspectDomain, std::move(request));
+}
+
+// The definition of a stopped domain may have been edited on its last host.
+Task<Result<>> GroupManager::fetch_stopped_domain(Group& group) {
   CO_ASSIGN_OR_RETURN(const auto domain,
-                      co_await host_client_.call(recorded.host_name(), wire::kInspectDomain, request));
+                      co_await inspect_domain(group, group.record.vm().qemu().domain().host_name()));
   co_return record_domain(group, domain.spec());
+}
+
+// `virsh migrate --offline` moves a definition, but neither the variable store nor any file. A definition
+// with other disks may remain from an earlier stay on host_name.
+Task<Result<>> GroupManager::fetch_moved_definition(Group& group, std::string host_name) {
+  CO_ASSIGN_OR_RETURN(const auto response, co_await inspect_domain(group, std::move(host_name)));
+  const wire::LibvirtDomain& moved = response.spec().qemu().domain();
+  wire::LibvirtDomain domain = group.record.vm().qemu().domain();
+  if (!moved.blockers().empty() || !domain.blockers().empty() ||
+      !std::ranges::equal(moved.disks(), domain.disks())) {
+    co_return {};
+  }
+  domain.set_xml(moved.xml());
+  wire::VmSpec spec = response.spec();
+  *spec.mutable_qemu()->mutable_domain() = std::move(domain);
+  co_return record_domain(group, spec);
 }
 
 Result<> GroupManager::record_domain(Group& group, const wire::VmSpec& reported) {
@@ -291,6 +311,7 @@ Result<> GroupManager::record_domain(Group& group, const wire::VmSpec& reported)
   wire::VmSpec& spec = *record->mutable_vm();
   spec.set_vcpu_count(reported.vcpu_count());
   spec.set_memory_bytes(reported.memory_bytes());
+  *spec.mutable_qemu()->mutable_network_devices() = reported.qemu().network_devices();
   *spec.mutable_qemu()->mutable_domain() = reported.qemu().domain();
   return {};
 }
@@ -528,9 +549,12 @@ Task<Result<>> GroupManager::start_vm(Group& group, std::string host_name, Start
   if (group.record.is_releasing()) {
     co_return make_error(ErrorCode::kFailedPrecondition, "vm {} is being released", group.get_name());
   }
-  if (cause == StartCause::kCommand && group.record.vm().qemu().domain().is_persistent()) {
+  bool is_definition_moved = false;
+  if (const wire::LibvirtDomain& domain = group.record.vm().qemu().domain();
+      cause == StartCause::kCommand && domain.is_persistent() && inventory_.find_host(domain.host_name())) {
     // The record suffices if that host is down.
-    std::ignore = co_await fetch_stopped_domain(group);
+    const Result<> fetched = co_await fetch_stopped_domain(group);
+    is_definition_moved = !fetched && fetched.error().code == ErrorCode::kNotFound;
   }
   // The key is the host's name.
   std::map<std::string, Error> failures;
@@ -547,6 +571,9 @@ Task<Result<>> GroupManager::start_vm(Group& group, std::string host_name, Start
     CO_ASSIGN_OR_RETURN(group.boot_host, host_name.empty() ? select_start_host(group) : host_name);
     if (failures.contains(group.boot_host)) {
       co_return Failure(failures.at(group.boot_host));
+    }
+    if (is_definition_moved) {
+      std::ignore = co_await fetch_moved_definition(group, group.boot_host);
     }
     const auto status = co_await open_group(group, group.boot_host, mode);
     if (status) {

@@ -74,6 +74,9 @@ class GroupManager {
   // others if that fails. kPending is that of open_group.
   Task<Result<>> start_vm(Group& group, std::string host_name, StartCause cause);
 
+  // Reads an adopted domain from the libvirt of host_name.
+  Task<Result<wire::InspectDomainResponse>> inspect_domain(const Group& group, std::string host_name);
+
   // Sends `request` to the group's owner, with a new generation. kPending means that it may still take
   // effect.
   template <typename Request, typename Response>
@@ -120,6 +123,7 @@ class GroupManager {
   Task<bool> may_have_ended_owner(Group& group);
   Task<Result<>> fetch_domain(Group& group);
   Task<Result<>> fetch_stopped_domain(Group& group);
+  Task<Result<>> fetch_moved_definition(Group& group, std::string host_name);
   Result<> record_domain(Group& group, const wire::VmSpec& reported);
   Task<Result<wire::GroupStatus>> send_open(Group& group, std::string host_name, wire::OpenMode mode);
   Task<Result<wire::GroupStatus>> wait_for_open(Group& group, std::shared_ptr<Host> host,

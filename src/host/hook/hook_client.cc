@@ -23,9 +23,9 @@ Task<Result<std::string>> HookClient::offer_vm(std::string vm_name, std::string 
   }
 }
 
-Task<Result<>> HookClient::attach_vm(std::string vm_name, bool will_resume) {
+Task<Result<>> HookClient::attach_vm(std::string vm_name, std::string refusal) {
   wire::AttachVmRequest request;
-  request.set_will_resume(will_resume);
+  request.set_refusal(std::move(refusal));
   request.set_vm_name(std::move(vm_name));
   CO_RETURN_IF_ERROR(co_await client_.call(wire::kAttachVm, std::move(request), kRequestTimeout));
   co_return {};

@@ -13,8 +13,9 @@ class HookClient {
 
   // Starts an external migration to this host. Returns the definition to start once it is admitted.
   Task<Result<std::string>> offer_vm(std::string vm_name, std::string definition);
-  // Reports that the VM's process exists. After a failure, the process must be killed.
-  Task<Result<>> attach_vm(std::string vm_name, bool will_resume);
+  // Reports that the VM's process exists. After a failure, the process must be killed. `refusal` is that of
+  // AttachVmRequest.
+  Task<Result<>> attach_vm(std::string vm_name, std::string refusal = "");
 
  private:
   PlainSocketRuntime runtime_;

@@ -13,12 +13,26 @@ namespace {
 constexpr const char* kMarkerPath = "/domain/metadata/*[namespace-uri()='urn:handoff:domain:1']/@name";
 
 // libvirt gives the flags of its job to no hook and through no API, but has saved them in its status file.
-bool will_resume_domain(const std::string& domain_name) {
+// Returns AttachVmRequest.refusal.
+std::string find_refusal(const std::string& domain_name) {
   pugi::xml_document status;
   status.load_file(fmt::format("/run/libvirt/qemu/{}.xml", domain_name).c_str());
-  const pugi::xml_attribute flags =
+  const pugi::xml_attribute attribute =
       status.select_node("/domstatus/job[@async='migration in']/@flags").attribute();
-  return !flags.empty() && (flags.as_ullong() & VIR_MIGRATE_PAUSED) == 0;
+  const uint64_t flags = attribute.as_ullong();
+  if (attribute.empty() || (flags & VIR_MIGRATE_PAUSED) != 0) {
+    return "a paused domain and --suspend are refused, because libvirt would end the source's QEMU before "
+           "the commit; resume the domain, or use 'handoff vm migrate'";
+  }
+  if ((flags & VIR_MIGRATE_TLS) != 0 && (flags & VIR_MIGRATE_PARALLEL) != 0) {
+    return "--tls with --parallel is refused, because the source's QEMU can crash if the handshake of one "
+           "connection fails; omit --parallel, or use 'handoff vm migrate'";
+  }
+  if ((flags & (VIR_MIGRATE_NON_SHARED_DISK | VIR_MIGRATE_NON_SHARED_INC)) != 0) {
+    return "--copy-storage-all and --copy-storage-inc are refused, because both hosts use the same disks; "
+           "omit the option";
+  }
+  return "";
 }
 
 // Prints nothing unless the domain's XML must change.
@@ -40,7 +54,7 @@ Result<> run_hook(const std::string& socket_path, std::string_view operation) {
     HookClient client(shards->get_runtime(0), socket_path);
     if (operation == "started") {
       co_return co_await client.attach_vm(vm_name,
-                                          will_resume_domain(document.child("domain").child_value("name")));
+                                          find_refusal(document.child("domain").child_value("name")));
     }
     CO_ASSIGN_OR_RETURN(const std::string accepted_xml, co_await client.offer_vm(vm_name, xml));
     std::cout << accepted_xml;

@@ -252,7 +252,7 @@ std::string Admission::find_pause_blocking_reason(Duration budget, std::optional
         "the guest's queued disk requests would need about {} of the pause deadline of {}; use a longer "
         "--pause-deadline{}: request_count={}",
         format_duration(queue->duration), format_duration(pause_deadline_),
-        queue->can_be_saved
+        queue->can_be_saved || attachment_.get_vm_spec()->qemu().has_domain()
             ? ""
             : ", or stop and start the VM without ioeventfd, which keeps QEMU from saving them",
         queue->request_count);

@@ -38,13 +38,10 @@ Task<Result<bool>> attach_process(wire::AttachVmRequest request, HostShard& shar
     // Without an external migration, the driver itself is starting the domain.
     if (migration::IncomingMigration* incoming = group->get_incoming()) {
       if (const std::optional<hypervisor::ExternalStart>& start = incoming->get_external_start()) {
-        if (request.will_resume()) {
+        if (request.refusal().empty()) {
           start->process_started.set_value(true);
         } else {
-          incoming->request_abort(
-              {ErrorCode::kInvalidArgument,
-               "a paused domain and --suspend are refused, because libvirt would end the source's QEMU "
-               "before the commit; resume the domain, or use 'handoff vm migrate'"});
+          incoming->request_abort({ErrorCode::kInvalidArgument, request.refusal()});
         }
         CO_RETURN_IF_ERROR(co_await incoming->get_vm_creation_result().wait());
       }

@@ -17,6 +17,7 @@ from harness.domain import (UEFI_FIRMWARE, DomainGuest, create_file_disk, format
 from harness.etcd_backup import EtcdBackup
 from harness.polling import wait_until
 from harness.qemu import QemuGuest, get_guest_directory
+from harness.virsh_migration import VirshGuest, start_virsh_cluster
 
 
 @pytest.fixture
@@ -173,6 +174,38 @@ def test_devices_survive_a_migration_and_a_restart_on_another_host(cluster, tmp_
     wait_until(lambda: guest.get_vm()["state"] == "paused", "the guest is still paused")
     guest.run_virsh("host-1", "resume", "linux")
     guest.assert_runs_only_on("host-1")
+
+
+def test_a_booted_domain_records_its_events_during_a_restart(cluster, tmp_path):
+    guest = DomainGuest.start_on_handoff_disks(cluster, tmp_path, "<panic model='isa'/>")
+    cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
+    # The guest reports that a crash kernel has started, of which QEMU keeps no other record.
+    guest.run_virsh("host-0", "qemu-monitor-command", "linux", "--hmp", "o /b 0x505 2")
+    cluster.start()
+    wait_until(lambda: guest.get_vm()["state"] == "panicked", "the panic is reported")
+
+
+def test_a_deep_queue_is_refused_without_a_pause(make_cluster, make_libvirtd, tmp_path):
+    cluster = start_virsh_cluster(make_cluster(), make_libvirtd,
+                                  "--storage-option", "device-bandwidth=40MiB/s")
+    guest = VirshGuest.start_on_handoff_disks(cluster, tmp_path, raw_writer_count=32, interval_ms=0)
+    migration_id = guest.start_migration("host-1", "--converge-timeout", "5s", pause_deadline="100ms")
+    assert "queued disk requests" in guest.wait_for_outcome(migration_id, "refused")["reason"]
+    assert all(is_running for _, _, is_running in guest.list_run_state_changes())
+
+
+def test_a_busy_guest_survives_the_pivot_of_a_block_copy(cluster, scratch_directory):
+    """Without ioeventfd, QEMU 7.2 would fail an assertion."""
+    cluster.run_json("disk", "create", "root", "--size", "128M", "--base", "base")
+    cluster.run_json("disk", "create", "raw", "--size", "64M")
+    disks = format_handoff_disk("raw", "vda") + format_handoff_disk("root", "vdb")
+    guest = DomainGuest(cluster, scratch_directory, disks, raw_writer_count=2)
+    guest.adopt()
+    cluster.run_json("vm", "start", "linux", "--host", "host-0")
+    guest.wait_for_boot()
+    guest.run_virsh("host-0", "blockcopy", "linux", "vda", scratch_directory / "copy.raw", "--format", "raw",
+                    "--transient-job", "--wait", "--pivot")
+    guest.assert_runs_only_on("host-0")
 
 
 def test_a_released_domain_outlives_the_cluster(cluster, tmp_path):

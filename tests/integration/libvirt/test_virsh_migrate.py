@@ -1,6 +1,8 @@
 """Stock `virsh migrate`, with and without mistakes in its setup."""
 
 import re
+import shutil
+from pathlib import Path
 
 import pytest
 
@@ -75,6 +77,31 @@ def test_an_unannounced_migration_reaches_the_controller_and_unsafe_ones_are_ref
     cluster.kill_nodes("storage-0", "storage-1")
     assert re.search("ended as refused: .*(writeback|storage)", virsh.communicate(timeout=120)[0])
     cluster.start()
+    guest.assert_runs_on_source()
+
+
+def test_options_that_endanger_the_guest_or_its_disks_are_refused(guest):
+    output = guest.run_migrate("--p2p", "--copy-storage-all", "--disks-uri", "unix:///run/disks", exit_code=1)
+    assert "--copy-storage-all and --copy-storage-inc are refused" in output
+    guest.assert_runs_on_source()
+
+    # The private /etc of the destination's libvirtd.
+    directory = Path(f"/proc/{guest.destination.get_pid()}/root/etc/pki/qemu")
+    directory.mkdir(parents=True, exist_ok=True)
+    for source, name in (("ca.crt", "ca-cert"), ("host/host-1.crt", "server-cert"),
+                         ("host/host-1.key", "server-key")):
+        shutil.copy(guest.cluster.directory / "tls" / source, directory / f"{name}.pem")
+    output = guest.run_migrate("--p2p", "--tls", "--parallel", exit_code=1)
+    assert "--tls with --parallel is refused" in output
+    guest.assert_runs_on_source()
+
+
+def test_a_migration_that_libvirt_gives_up_before_its_copy_ends_at_once(guest):
+    migration_id = guest.announce_migration()
+    virsh = guest.start_migrate("--p2p", memory_uri="unix:///run/absent")
+    assert "error" in virsh.communicate(timeout=120)[0]
+    # Otherwise libvirt kills that QEMU after 10 s.
+    assert "QEMU was terminated" in guest.wait_for_outcome(migration_id, "aborted")["reason"]
     guest.assert_runs_on_source()
 
 

@@ -44,7 +44,7 @@ Task<Result<>> run_libvirt_job(Scheduler& scheduler, host::HookClient& hook, con
   const ScopeExit kill_incoming_copy([&job] { job.finished.set_value(false); });
   CO_RETURN_IF_ERROR(co_await hook.offer_vm(vm.name, "<domain/>"));
   co_await sleep_for(scheduler.generate_duration(vm.options.max_libvirt_delay));
-  CO_RETURN_IF_ERROR(co_await hook.attach_vm(vm.name, /*will_resume=*/true));
+  CO_RETURN_IF_ERROR(co_await hook.attach_vm(vm.name));
   job.copy_started.set_value(true);
   const bool has_state = (co_await job.state_sent.wait_until(get_time() + kLibvirtCopyTimeout)).has_value();
   co_await sleep_for(scheduler.generate_duration(vm.options.max_libvirt_delay));

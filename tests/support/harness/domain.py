@@ -75,12 +75,22 @@ class DomainGuest(QemuGuest):
         self.run_virsh("host-0", "define", self.xml_path)
 
     @classmethod
-    def start_on_handoff_disks(cls, cluster, directory, devices="", **options):
-        """Returns a running, adopted guest with the disks "raw" and "root"."""
+    def define_on_handoff_disks(cls, cluster, directory, devices="", **options):
+        """Returns a guest with the new disks "raw" and "root"."""
         cluster.run_json("disk", "create", "root", "--size", "128M", "--base", "base")
         cluster.run_json("disk", "create", "raw", "--size", "4G")
         disks = format_handoff_disk("raw", "vda") + format_handoff_disk("root", "vdb")
-        guest = cls(cluster, directory, disks + devices, **options)
+        return cls(cluster, directory, disks + devices, **options)
+
+    @classmethod
+    def define_on_file(cls, cluster, directory, devices="", **options):
+        """Returns a guest whose disk is a qcow2 file."""
+        return cls(cluster, directory, create_file_disk(directory / "root.qcow2", "vda") + devices, **options)
+
+    @classmethod
+    def start_on_handoff_disks(cls, cluster, directory, devices="", **options):
+        """Returns a running, adopted guest."""
+        guest = cls.define_on_handoff_disks(cluster, directory, devices, **options)
         guest.adopt()
         cluster.run_json("vm", "start", "linux", "--host", "host-0")
         guest.wait_for_boot()
@@ -89,8 +99,7 @@ class DomainGuest(QemuGuest):
     @classmethod
     def start_on_file(cls, cluster, directory, devices="", **options):
         """Returns a guest that libvirt has started on a qcow2 file, and that is not yet adopted."""
-        disk = create_file_disk(directory / "root.qcow2", "vda")
-        guest = cls(cluster, directory, disk + devices, **options)
+        guest = cls.define_on_file(cluster, directory, devices, **options)
         guest.run_virsh("host-0", "start", "linux")
         guest.wait_for_boot()
         return guest

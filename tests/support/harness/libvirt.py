@@ -84,7 +84,8 @@ class Libvirtd:
 
     def format_log_tails(self):
         lines = []
-        for path in [self.directory / "libvirtd.log", *self.directory.glob("var/log/libvirt/qemu/*.log")]:
+        patterns = ("libvirtd.log", "var/log/libvirt/qemu/*.log")
+        for path in [path for pattern in patterns for path in self.directory.glob(pattern)]:
             lines += [f"--- {self.host_name} {path.name}"]
             lines += path.read_text(errors="replace").splitlines()[-LOG_TAIL_LINE_COUNT:]
         return "\n".join(lines)

@@ -1,5 +1,6 @@
 #include "host/hypervisor/qemu/libvirt/domain_xml.h"
 
+#include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
 namespace handoff::qemu {
@@ -64,6 +65,30 @@ TEST(DomainXmlTest, TheGuestsOwnChangesDoNotCountAsChangesOfTheDomain) {
   };
   EXPECT_EQ(make_hardware_xml(1, "connected", "agent"), make_hardware_xml(2, "disconnected", "agent"));
   EXPECT_NE(make_hardware_xml(1, "connected", "agent"), make_hardware_xml(1, "connected", "other"));
+}
+
+TEST(DomainXmlTest, ASliceOrAFilterBlocksAResize) {
+  const auto list_blockers = [](const std::string& text, const std::string& replacement) {
+    return describe_domain(make_xml(absl::StrReplaceAll(kRootDisk, {{text, replacement}})))
+        .value()
+        .resize_blockers;
+  };
+  EXPECT_THAT(list_blockers("qcow2", "raw"), IsEmpty());
+  const auto is_blocked = ElementsAre(testing::Pair("root.0.x", HasSubstr("a slice, a filter")));
+  EXPECT_THAT(list_blockers("qcow2", "vmdk"), is_blocked);
+  EXPECT_THAT(list_blockers("name='qemu'", "copy_on_read='on'"), is_blocked);
+  EXPECT_THAT(list_blockers("</source>", "<slices/></source>"), is_blocked);
+}
+
+TEST(DomainXmlTest, ListsOnlyInterfacesOnANamedLinuxBridge) {
+  const std::string interfaces = R"(<interface type='user'/>
+    <interface type='bridge'><source bridge='ovs0'/><virtualport type='openvswitch'/></interface>
+    <interface type='bridge'><source network='lan' bridge='br1'/></interface>
+    <interface type='bridge'><mac address='52:54:00:00:00:07'/><source bridge='br0'/></interface>)";
+  const auto devices = describe_domain(make_xml(interfaces)).value().network_devices;
+  ASSERT_EQ(devices.size(), 1);
+  EXPECT_EQ(devices[0].bridge(), "br0");
+  EXPECT_EQ(devices[0].mac_address(), "52:54:00:00:00:07");
 }
 
 TEST(DomainXmlTest, NamesWhatCannotMove) {

@@ -84,6 +84,11 @@ Arguments make_control_arguments(const InstanceDirectory& directory) {
   add_option(arguments, "-chardev",
              "socket,id=control,server=on,wait=off,path=" + escape_commas(directory.get_monitor_path()));
   add_option(arguments, "-mon", "chardev=control,mode=control");
+  add_option(arguments, "-chardev",
+             fmt::format("socket,id={},server=on,wait=off,path={},logfile={}", kEventDevice,
+                         escape_commas(directory.get_event_monitor_path()),
+                         escape_commas(directory.get_event_log_path())));
+  add_option(arguments, "-mon", fmt::format("chardev={},mode=control", kEventDevice));
   return arguments;
 }
 
@@ -92,11 +97,6 @@ Result<Arguments> make_common_arguments(const hypervisor::VmConfig& config,
   const wire::VmSpec& spec = config.spec;
   RETURN_IF_ERROR(validate_spec(spec));
   Arguments arguments = make_control_arguments(directory);
-  add_option(arguments, "-chardev",
-             fmt::format("socket,id={},server=on,wait=off,path={},logfile={}", kEventDevice,
-                         escape_commas(directory.get_event_monitor_path()),
-                         escape_commas(directory.get_event_log_path())));
-  add_option(arguments, "-mon", fmt::format("chardev={},mode=control", kEventDevice));
   const std::string log_option =
       spec.qemu().uses_libvirt() ? ",logfile=" + escape_commas(directory.get_console_log_path()) : "";
   add_option(arguments, "-chardev",

@@ -11,11 +11,11 @@ struct GuestDevice {
   // Of its top node.
   std::string node_name;
   uint64_t size = 0;
-  // The size that the export has room for. A qcow2 image needs a part of it for its metadata.
+  // The size that the export has room for. A qcow2 or LUKS image needs a part of it for its metadata.
   uint64_t max_size = 0;
 };
 
-// Returns nullopt if no device uses the export of `disk`.
+// Returns nullopt unless the export of `disk` is the top image of a device that QEMU can resize.
 Task<Result<std::optional<GuestDevice>>> find_guest_device(QmpClient& monitor,
                                                            hypervisor::DiskAttachment disk);
 

@@ -52,9 +52,8 @@ Result<> check_tap_port(const LinkTable& table, const TapPort& port) {
 Task<Result<GuestNetwork>> GuestNetwork::find_devices(const LinkMonitor& links, pid_t pid,
                                                       wire::QemuSpec& spec,
                                                       std::vector<std::string> bridge_names) {
-  GuestNetwork network;
   if (spec.network_devices().empty()) {
-    co_return network;
+    co_return GuestNetwork();
   }
   const auto list_names = [pid] { return list_tap_names(pid); };
   CO_ASSIGN_OR_RETURN(const std::vector<std::string> tap_names, co_await uring::call_on_worker(list_names));
@@ -63,6 +62,13 @@ Task<Result<GuestNetwork>> GuestNetwork::find_devices(const LinkMonitor& links, 
                          "QEMU lacks a tap device: pid={} tap_count={} network_device_count={}", pid,
                          tap_names.size(), spec.network_devices_size());
   }
+  co_return co_await find_ports(links, tap_names, spec, std::move(bridge_names));
+}
+
+Task<Result<GuestNetwork>> GuestNetwork::find_ports(const LinkMonitor& links,
+                                                    std::vector<std::string> tap_names, wire::QemuSpec& spec,
+                                                    std::vector<std::string> bridge_names) {
+  GuestNetwork network;
   CO_RETURN_IF_ERROR(co_await links.refresh_table());
   const std::shared_ptr<const LinkTable> table = links.get_table();
   network.links_ = &links;
@@ -102,6 +108,11 @@ Result<> GuestNetwork::check_ports() const {
     }
   }
   return result;
+}
+
+Result<> GuestNetwork::check_lasting_faults() const {
+  const Result<> result = check_ports();
+  return result || result.error().code == ErrorCode::kUnavailable ? Result<>() : result;
 }
 
 }  // namespace handoff::qemu

@@ -28,12 +28,17 @@ class GuestNetwork {
   // list_bridge_names in the previous daemon, and is empty for a new process.
   static Task<Result<GuestNetwork>> find_devices(const LinkMonitor& links, pid_t pid, wire::QemuSpec& spec,
                                                  std::vector<std::string> bridge_names);
+  // The same for tap_names, which begins with one name for each network device.
+  static Task<Result<GuestNetwork>> find_ports(const LinkMonitor& links, std::vector<std::string> tap_names,
+                                               wire::QemuSpec& spec, std::vector<std::string> bridge_names);
 
   // Returns TapPort::bridge_name of each device.
   std::vector<std::string> list_bridge_names() const;
 
   // Checks every device. A lasting fault precedes one with the code kUnavailable. It makes no system call.
   Result<> check_ports() const;
+  // Ignores the faults with the code kUnavailable.
+  Result<> check_lasting_faults() const;
 
  private:
   const LinkMonitor* links_ = nullptr;

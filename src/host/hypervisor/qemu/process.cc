@@ -21,10 +21,22 @@ Process::~Process() {
   if (is_detached_) {
     return;
   }
+  kill();
+  directory_.start_removal();
+}
+
+void Process::kill() const {
   if (subprocess_) {
     std::ignore = subprocess_->send_signal(SIGKILL);
   }
-  directory_.start_removal();
+}
+
+ProcessRecord Process::make_record() const {
+  ProcessRecord record;
+  record.set_pid(subprocess_->get_identity().pid);
+  record.set_start_time(subprocess_->get_identity().start_time);
+  record.set_boot_id(uring::read_boot_id());
+  return record;
 }
 
 Task<Result<>> Process::start(std::vector<std::string> arguments,
@@ -76,8 +88,7 @@ Result<> Process::supervise_now(std::string supervisor_socket_path,
 }
 
 Result<> Process::detach() {
-  RETURN_IF_ERROR(kill_pipe_.disarm());
-  is_detached_ = true;
+  RETURN_IF_ERROR(disown());
   std::ignore = start_event_recording(directory_);
   return {};
 }
@@ -86,7 +97,13 @@ Result<> Process::release() {
   if (const auto supervision = std::exchange(supervision_, nullptr)) {
     supervision->release_process();
   }
-  return detach();
+  return disown();
+}
+
+Result<> Process::disown() {
+  RETURN_IF_ERROR(kill_pipe_.disarm());
+  is_detached_ = true;
+  return {};
 }
 
 void Process::raise_priority() {

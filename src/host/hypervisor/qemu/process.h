@@ -1,6 +1,7 @@
 #pragma once
 
 #include "host/hypervisor/qemu/instance_directory.h"
+#include "host/hypervisor/qemu/state.pb.h"
 #include "host/hypervisor/qemu/transfer/priority_boost.h"
 #include "host/supervisor/kill_pipe.h"
 #include "host/supervisor/supervision.h"
@@ -30,6 +31,10 @@ class Process {
   Result<> detach();
   // Detaches the process, and ends its supervision.
   Result<> release();
+  // Also kills a detached process. Without a process, it has no effect.
+  void kill() const;
+  // Precondition: there is a process.
+  ProcessRecord make_record() const;
 
   // For the switchover, and for an emulated guest's translation of its code after it.
   void raise_priority();
@@ -42,6 +47,8 @@ class Process {
   Task<std::string> wait_for_exit();
 
  private:
+  Result<> disown();
+
   InstanceDirectory directory_;
   std::unique_ptr<Subprocess> subprocess_;
   supervisor::KillPipe kill_pipe_;

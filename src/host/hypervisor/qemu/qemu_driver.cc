@@ -25,11 +25,27 @@ namespace {
 using hypervisor::VirtualMachine;
 using hypervisor::VmConfig;
 
+// The search by arguments misses a domain that was adopted while running.
+Result<> kill_unless_adoptable(const DetachedState& state) {
+  const ProcessRecord& record = state.supervised_process();
+  if (!state.has_supervised_process() || record.boot_id() != uring::read_boot_id() ||
+      InstanceDirectory{state.instance_directory()}.find_process()) {
+    return {};
+  }
+  const auto process = uring::ProcessHandle::open(ProcessIdentity{record.pid(), record.start_time()});
+  if (!process) {
+    return process.error().code == ErrorCode::kNotFound ? Result<>() : Failure(process.error());
+  }
+  log_warning("killing a domain that cannot be adopted: pid={} path={}", record.pid(),
+              state.instance_directory());
+  return process->send_signal(SIGKILL);
+}
+
 class QemuDriver final : public hypervisor::Hypervisor {
  public:
   QemuDriver(Runtime& runtime, Options options, const SupportProbe& probe, BridgeProbe& bridge_probe,
              DetachedProcesses& detached_processes, std::string directory)
-      : context_{runtime, std::move(options)},
+      : context_{runtime, std::move(options), bridge_probe.get_link_monitor()},
         probe_(probe),
         bridge_probe_(bridge_probe),
         detached_processes_(detached_processes),
@@ -191,10 +207,7 @@ class QemuDriver final : public hypervisor::Hypervisor {
     std::ignore = co_await stop_initial_recording(directory, process->wait_for_exit());
     CO_ASSIGN_OR_RETURN(GuestNetwork network, co_await find_guest_network(*process, config));
     // A boot need not wait for a port, and a migration does so after its preparation.
-    if (const Result<> connected = network.check_ports();
-        !connected && connected.error().code != ErrorCode::kUnavailable) {
-      co_return Failure(connected.error());
-    }
+    CO_RETURN_IF_ERROR(network.check_lasting_faults());
     if (!previous_boot.bridges().empty()) {
       *config.spec.mutable_qemu()->mutable_machine()->mutable_boot()->mutable_bridges() =
           previous_boot.bridges();
@@ -295,6 +308,7 @@ Result<> remove_orphaned_instances(const std::string& directory,
   for (const std::string& serialized_state : detached_states) {
     if (DetachedState state; state.ParseFromString(serialized_state)) {
       detached_paths.insert(state.instance_directory());
+      RETURN_IF_ERROR(kill_unless_adoptable(state));
     }
   }
   RETURN_IF_ERROR(detached_processes.open_or_kill_processes(directory, detached_paths));

@@ -109,6 +109,12 @@ void QemuVm::add_condition(wire::GroupStatus& status) const {
   }
 }
 
+void QemuVm::set_disk_devices(std::map<std::string, size_t> disk_indexes) {
+  if (queue_probe_.set_disk_indexes(std::move(disk_indexes))) {
+    tasks_.spawn(queue_probe_.find_devices());
+  }
+}
+
 Task<Result<>> QemuVm::resize_disk(hypervisor::DiskAttachment disk) {
   CO_ASSIGN_OR_RETURN(const std::optional<GuestDevice> device, co_await find_guest_device(monitor_, disk));
   if (!device) {
@@ -240,7 +246,8 @@ Task<> QemuVm::watch_process() {
   const auto check_trace = [directory = process_->get_directory()] {
     return directory.has_guest_powered_off();
   };
-  if (config_.spec.qemu().uses_libvirt() && co_await uring::call_on_worker(check_trace)) {
+  if (is_powered_off_ ||
+      (config_.spec.qemu().uses_libvirt() && co_await uring::call_on_worker(check_trace))) {
     exit = make_guest_shutdown();
   }
   exit_.set_value(std::move(exit));
@@ -265,13 +272,22 @@ Task<> QemuVm::watch_guest() {
     network_check_ = network_check;
     if (*run_state == "running" && stop_count_ == previous_stop_count) {
       running_stop_count_ = stop_count_;
+      is_powered_off_ = false;
     } else if (*run_state == "shutdown") {
-      exit_.set_value(make_guest_shutdown());
+      handle_power_off();
     } else if (*run_state == "io-error") {
       request_failed_.set_value(true);
     }
     std::ignore = co_await console_.fetch_output();
     co_await sleep_for(kWatchInterval);
+  }
+}
+
+// libvirt resets an adopted domain instead of ending it after `virsh reboot`, and with on_poweroff=restart.
+void QemuVm::handle_power_off() {
+  is_powered_off_ = true;
+  if (!config_.spec.qemu().has_domain()) {
+    exit_.set_value(make_guest_shutdown());
   }
 }
 
@@ -292,7 +308,12 @@ void QemuVm::handle_event(const Json& event) {
     handle_job_event();
   }
   if (name == "SHUTDOWN" && get_string(event, "/data/reason") == "guest-shutdown") {
-    exit_.set_value(make_guest_shutdown());
+    handle_power_off();
+  } else if (name == "SHUTDOWN" && is_incoming_) {
+    // The process would wait for a flush of its disks, which hold all requests until the commit.
+    exit_.set_value({.reason = "QEMU was terminated before it had received the guest"});
+  } else if (name == "RESET") {
+    is_powered_off_ = false;
   } else if (name == "BLOCK_IO_ERROR" && get_string(event, "/data/action") == "stop") {
     request_failed_.set_value(true);
   } else if (name == "MIGRATION" && get_string(event, "/data/status") == "setup" && !is_incoming_ &&

@@ -59,6 +59,9 @@ class QemuVm : public hypervisor::VirtualMachine {
   hypervisor::VmConfig& get_config() { return config_; }
   Process& get_process() { return *process_; }
   QmpClient& get_monitor() { return monitor_; }
+  GuestNetwork& get_guest_network() { return guest_network_; }
+  // See QueueProbe::set_disk_indexes.
+  void set_disk_devices(std::map<std::string, size_t> disk_indexes);
   bool is_migrating_externally() const { return transfer_ && transfer_->is_external(); }
   // QEMU learns the size of an export only in a handshake, and connects again only for a request.
   virtual Task<Result<>> renegotiate_export(std::string export_name, GuestDevice device);
@@ -79,6 +82,7 @@ class QemuVm : public hypervisor::VirtualMachine {
   void load_detached_state(const DetachedState& state);
   Task<> watch_process();
   Task<> watch_guest();
+  void handle_power_off();
   void handle_event(const Json& event);
 
   // In qemu_vm_incoming.cc.
@@ -148,6 +152,8 @@ class QemuVm : public hypervisor::VirtualMachine {
   // The disks of an external migration whose write caches are still to be turned off.
   std::vector<std::string> pending_write_through_disks_;
   Future<bool> shutdown_started_;
+  // From a power-off until a reset.
+  bool is_powered_off_ = false;
   // Of the latest outgoing migration.
   std::shared_ptr<hypervisor::Interruptions> interruptions_;
   std::optional<TimePoint> adoption_time_;

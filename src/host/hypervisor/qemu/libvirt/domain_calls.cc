@@ -81,7 +81,8 @@ Result<DomainState> read_domain(Session& session, const wire::LibvirtDomain& pre
   ASSIGN_OR_RETURN(const std::string inactive_xml, read_xml(domain, VIR_DOMAIN_XML_INACTIVE));
   ASSIGN_OR_RETURN(const auto definition, describe_domain(inactive_xml));
 
-  DomainState state{.is_running = std::ranges::count(scopes, VIR_DOMAIN_AFFECT_LIVE) != 0};
+  DomainState state{.is_running = std::ranges::count(scopes, VIR_DOMAIN_AFFECT_LIVE) != 0,
+                    .resize_blockers = current.resize_blockers};
   std::ranges::copy_if(current.disks, std::back_inserter(state.handoff_disks),
                        [&](const DomainDisk& disk) { return state.is_running && !disk.disk_name.empty(); });
   state.spec.set_name(current.name);
@@ -90,6 +91,8 @@ Result<DomainState> read_domain(Session& session, const wire::LibvirtDomain& pre
   state.spec.mutable_qemu()->set_uses_libvirt(true);
   state.spec.mutable_qemu()->set_uuid(current.uuid);
   *state.spec.mutable_qemu()->mutable_machine() = current.machine;
+  state.spec.mutable_qemu()->mutable_network_devices()->Assign(current.network_devices.begin(),
+                                                               current.network_devices.end());
 
   wire::LibvirtDomain& record = *state.spec.mutable_qemu()->mutable_domain() = previous;
   ASSIGN_OR_RETURN(*record.mutable_xml(), make_definition_xml(inactive_xml));
@@ -116,10 +119,32 @@ Result<DomainState> read_domain(Session& session, const wire::LibvirtDomain& pre
   record.mutable_blockers()->Assign(blockers.begin(), blockers.end());
   record.mutable_disks()->Assign(disk_names.begin(), disk_names.end());
   record.mutable_required_files()->Assign(current.required_files.begin(), current.required_files.end());
-  record.clear_digest();
-  const std::string serialized = state.spec.SerializeAsString();
-  record.set_digest(compute_crc32c(std::as_bytes(std::span(serialized))));
+  update_digest(state.spec);
   return state;
+}
+
+void update_digest(wire::VmSpec& spec) {
+  wire::LibvirtDomain& domain = *spec.mutable_qemu()->mutable_domain();
+  domain.clear_digest();
+  const std::string serialized = spec.SerializeAsString();
+  domain.set_digest(compute_crc32c(std::as_bytes(std::span(serialized))));
+}
+
+Result<> check_no_saved_state(Session& session, const std::string& uuid) {
+  const Result<DomainHandle> domain = session.find_domain(uuid);
+  if (!domain && domain.error().code == ErrorCode::kNotFound) {
+    return {};
+  }
+  RETURN_IF_ERROR(domain);
+  const int has_image = virDomainHasManagedSaveImage(domain->get(), 0);
+  RETURN_IF_ERROR(check_libvirt_call(has_image, "look for a managed save image"));
+  if (has_image != 0) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "domain {} has a managed save image; resume it with 'virsh start', or discard it with "
+                      "'virsh managedsave-remove'",
+                      virDomainGetName(domain->get()));
+  }
+  return {};
 }
 
 Result<std::string> read_migratable_xml(Session& session, const std::string& uuid) {

@@ -12,11 +12,18 @@ struct DomainState {
   bool is_running = false;
   // Of the running guest.
   std::vector<DomainDisk> handoff_disks;
+  // As in wire::InspectDomainResponse.
+  std::map<std::string, std::string> resize_blockers;
 };
 
 Result<std::string> find_domain_uuid(Session& session, const std::string& name);
 // `previous` has the UUID and the host's name. Its variable store is reused if the file has not changed.
 Result<DomainState> read_domain(Session& session, const wire::LibvirtDomain& previous);
+// Changes LibvirtDomain.digest to match the rest of `spec`.
+void update_digest(wire::VmSpec& spec);
+// Fails if the domain has a managed save image. A boot would change the disks and leave that image, which a
+// later `virsh start` would resume. It succeeds if the domain does not exist.
+Result<> check_no_saved_state(Session& session, const std::string& uuid);
 // Returns LibvirtDomain.live_xml.
 Result<std::string> read_migratable_xml(Session& session, const std::string& uuid);
 // Returns nullopt unless the domain exists and is active.

@@ -4,6 +4,7 @@
 
 #include "base/common/scope_exit.h"
 #include "base/process/blocking_call.h"
+#include "host/hypervisor/qemu/event_recording.h"
 #include "host/hypervisor/qemu/libvirt/monitor_tunnel.h"
 #include "host/hypervisor/qemu/libvirt/variable_store.h"
 #include "host/hypervisor/qemu/monitor/monitor_connection.h"
@@ -38,6 +39,7 @@ Result<> replace_stale_definition(Session& session, const wire::LibvirtDomain& d
     return {};
   }
   RETURN_IF_ERROR(existing);
+  RETURN_IF_ERROR(check_no_saved_state(session, domain.uuid()));
   return define_domain(session, domain.xml());
 }
 
@@ -45,6 +47,7 @@ Result<> replace_stale_definition(Session& session, const wire::LibvirtDomain& d
 Result<std::string> restore_definition(Session& session, const wire::LibvirtDomain& domain, bool is_last_host,
                                        bool has_handoff_disks) {
   RETURN_IF_ERROR(wait_until_inactive(session, domain.uuid()));
+  RETURN_IF_ERROR(check_no_saved_state(session, domain.uuid()));
   if (is_last_host) {
     const Result<DomainState> state = read_domain(session, domain);
     if (state || state.error().code != ErrorCode::kNotFound) {
@@ -90,6 +93,7 @@ Task<Result<std::unique_ptr<DomainVm>>> start_process(const DriverContext& conte
   CO_ASSIGN_OR_RETURN(auto vm,
                       co_await connect_to_domain(context, std::move(config), directory, std::move(client)));
   CO_RETURN_IF_ERROR(co_await vm->initialize_disks());
+  std::ignore = co_await stop_initial_recording(directory, vm->wait_for_process_exit());
   has_started = true;
   co_return vm;
 }
@@ -104,11 +108,18 @@ Task<Result<wire::InspectDomainResponse>> inspect_domain(const DriverContext& co
   if (domain.uuid().empty()) {
     CO_ASSIGN_OR_RETURN(*domain.mutable_uuid(),
                         co_await call_libvirt(*client, find_domain_uuid, request.name()));
+    CO_RETURN_IF_ERROR(co_await call_libvirt(*client, check_no_saved_state, domain.uuid()));
   }
   CO_ASSIGN_OR_RETURN(DomainState state, co_await call_libvirt(*client, read_domain, domain));
   wire::InspectDomainResponse response;
   *response.mutable_spec() = std::move(state.spec);
   response.set_is_running(state.is_running);
+  response.mutable_resize_blockers()->insert(state.resize_blockers.begin(), state.resize_blockers.end());
+  // libvirt lists a domain as running until it has noticed the end of its QEMU.
+  if (request.has_recorded() && state.is_running && state.handoff_disks.empty()) {
+    response.set_is_unsupervised(
+        (co_await call_libvirt(*client, find_qemu_pid, domain.uuid())).value_or(std::nullopt).has_value());
+  }
   co_return response;
 }
 
@@ -177,7 +188,7 @@ Task<Result<std::unique_ptr<DomainVm>>> create_incoming_domain(const DriverConte
     CO_RETURN_IF_ERROR(co_await call_libvirt(*client, replace_stale_definition, domain));
     CO_ASSIGN_OR_RETURN(auto vm, co_await start_process(context, std::move(config), directory,
                                                         std::move(client), std::move(xml), {}));
-    CO_RETURN_IF_ERROR(co_await vm->initialize_incoming());
+    CO_RETURN_IF_ERROR(co_await vm->initialize_destination());
     co_return vm;
   }
   const auto prepare_host = [](Session& session, const wire::LibvirtDomain& incoming) -> Result<> {
@@ -190,7 +201,7 @@ Task<Result<std::unique_ptr<DomainVm>>> create_incoming_domain(const DriverConte
   CO_ASSIGN_OR_RETURN(auto vm,
                       co_await start_process(context, std::move(config), directory, std::move(client),
                                              domain.live_xml(), std::move(arguments)));
-  CO_RETURN_IF_ERROR(co_await vm->initialize_incoming());
+  CO_RETURN_IF_ERROR(co_await vm->initialize_destination());
   vm->request_definition();
   co_return vm;
 }
@@ -198,6 +209,15 @@ Task<Result<std::unique_ptr<DomainVm>>> create_incoming_domain(const DriverConte
 Task<Result<std::unique_ptr<DomainVm>>> reattach_domain(const DriverContext& context, VmConfig config,
                                                         DetachedState state) {
   const InstanceDirectory directory{state.instance_directory()};
+  if (const auto process = directory.find_process();
+      !process && process.error().code == ErrorCode::kNotFound) {
+    // Only libvirt knows whether the guest has crashed or was stopped. Without a descriptor, commands fail.
+    auto vm = std::make_unique<DomainVm>(
+        context, std::move(config), std::make_unique<Process>(directory),
+        uring::ConnectedSocket{std::make_shared<uring::Descriptor>(-1), "QEMU"}, context.create_client());
+    vm->start_tracking();
+    co_return vm;
+  }
   CO_ASSIGN_OR_RETURN(
       auto vm, co_await connect_to_domain(context, std::move(config), directory, context.create_client()));
   CO_RETURN_IF_ERROR(vm->initialize_disks_now());

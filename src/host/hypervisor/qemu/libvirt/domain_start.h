@@ -15,7 +15,7 @@ Task<Result<std::unique_ptr<DomainVm>>> boot_domain(const DriverContext& context
 Task<Result<std::unique_ptr<DomainVm>>> create_incoming_domain(const DriverContext& context,
                                                                hypervisor::VmConfig config,
                                                                InstanceDirectory directory);
-// Continues after a graceful restart of handoff-host.
+// Continues after a graceful restart of handoff-host. Returns a VM that exits if the process has ended.
 Task<Result<std::unique_ptr<DomainVm>>> reattach_domain(const DriverContext& context,
                                                         hypervisor::VmConfig config, DetachedState state);
 

@@ -5,6 +5,7 @@
 #include "base/common/log.h"
 #include "base/common/names.h"
 #include "base/process/blocking_call.h"
+#include "host/hypervisor/qemu/libvirt/domain_network.h"
 
 namespace handoff::qemu {
 namespace {
@@ -19,6 +20,8 @@ constexpr Duration kReconnectInterval = 2ms;
 constexpr Duration kPauseTimeout = 10s;
 // A failed libvirtd delays the restart of a crashed guest by this much.
 constexpr Duration kExitReasonTimeout = 5s;
+// libvirt kills a QEMU that has not exited by then.
+constexpr Duration kTerminationTimeout = 15s;
 
 Result<> prepare_files(const std::optional<QemuUser>& user, const InstanceDirectory& directory,
                        const std::vector<DiskAttachment>& disks) {
@@ -44,7 +47,7 @@ DomainVm::~DomainVm() {
     return;
   }
   if (is_supervised_ || (end_cause_ && !is_released_)) {
-    directory.kill_process();
+    get_process().kill();
     directory.start_removal();
   } else {
     directory.start_removal_of_unneeded_files();
@@ -53,6 +56,15 @@ DomainVm::~DomainVm() {
   if (end_cause_ == hypervisor::EndCause::kHandedOff && !is_migrating_externally()) {
     client_->enqueue([uuid = uuid_](Session& session) { std::ignore = undefine_domain(session, uuid); });
   }
+}
+
+Task<Result<>> DomainVm::initialize_destination() {
+  CO_RETURN_IF_ERROR(co_await initialize_incoming());
+  // A client of libvirt may have chosen other bridges for this host.
+  CO_ASSIGN_OR_RETURN(get_guest_network(),
+                      co_await find_domain_network(context_.links, get_monitor(), get_process_id(),
+                                                   *get_config().spec.mutable_qemu(), {}));
+  co_return get_guest_network().check_lasting_faults();
 }
 
 void DomainVm::start_tracking(bool is_paused_for_restart) {
@@ -91,13 +103,17 @@ Task<Result<>> DomainVm::refresh_state() {
                             has_guest_exited_ ? std::vector<DiskAttachment>() : get_config().disks));
   previous.set_host_name(context_.options.host_name);
   CO_ASSIGN_OR_RETURN(DomainState state, co_await call_libvirt(*client_, read_domain, previous));
+  get_config().set_pinned(!state.spec.qemu().domain().blockers().empty() || get_time() < pin_end_time_);
+  handoff_disks_ = std::move(state.handoff_disks);
+  refresh_disk_devices();
+  co_await refresh_network(*state.spec.mutable_qemu());
+  update_digest(state.spec);
+  *spec.mutable_qemu()->mutable_network_devices() = state.spec.qemu().network_devices();
   spec.set_vcpu_count(state.spec.vcpu_count());
   spec.set_memory_bytes(state.spec.memory_bytes());
   *spec.mutable_qemu()->mutable_machine() = state.spec.qemu().machine();
   *spec.mutable_qemu()->mutable_domain() = state.spec.qemu().domain();
   get_config().publish_spec(spec);
-  get_config().set_pinned(!spec.qemu().domain().blockers().empty() || get_time() < pin_end_time_);
-  handoff_disks_ = std::move(state.handoff_disks);
   if (const auto sent = sent_definition_) {
     CO_ASSIGN_OR_RETURN(const std::string live_xml,
                         co_await call_libvirt(*client_, read_migratable_xml, uuid_));
@@ -106,6 +122,42 @@ Task<Result<>> DomainVm::refresh_state() {
         sent == sent_definition_ && sent != spec.qemu().domain().xml() + hardware_xml;
   }
   co_return {};
+}
+
+// Gives `reported` the requirements of its network devices.
+Task<> DomainVm::refresh_network(wire::QemuSpec& reported) {
+  copy_bridge_requirements(get_config().spec.qemu(), reported);
+  std::vector<std::string> bridge_names;
+  std::ranges::transform(reported.network_devices(), std::back_inserter(bridge_names),
+                         &wire::NetworkDevice::bridge);
+  // A fault may only mean that a client of libvirt has replaced a device.
+  if (has_guest_exited_ || (bridge_names == get_guest_network().list_bridge_names() && check_network())) {
+    co_return;
+  }
+  Result<GuestNetwork> network = co_await find_domain_network(context_.links, get_monitor(), get_process_id(),
+                                                              reported, std::move(bridge_names));
+  if (network) {
+    get_guest_network() = std::move(*network);
+  } else {
+    log_debug("cannot check the guest's network: vm={} error={:?}", get_config().spec.name(),
+              network.error().message);
+  }
+}
+
+void DomainVm::refresh_disk_devices() {
+  const std::vector<DiskAttachment>& disks = get_config().disks;
+  std::map<std::string, size_t> disk_indexes;
+  for (const DomainDisk& device : handoff_disks_) {
+    disk_indexes[device.device_id] =
+        std::ranges::find(disks, device.disk_name, &DiskAttachment::disk_name) - disks.begin();
+  }
+  set_disk_devices(std::move(disk_indexes));
+}
+
+Task<hypervisor::RequestQueue> DomainVm::query_request_queue() {
+  hypervisor::RequestQueue queue = co_await QemuVm::query_request_queue();
+  queue.can_be_saved &= can_repeat_requests();
+  co_return queue;
 }
 
 // The destination's libvirt does not know that the guest comes from another host, and this one does not know
@@ -170,7 +222,13 @@ Task<Result<>> DomainVm::send_final_memory() {
 
 Task<Result<>> DomainVm::resume() {
   sent_definition_.reset();
-  CO_RETURN_IF_ERROR(co_await QemuVm::resume());
+  if (const Result<> resumed = co_await QemuVm::resume(); !resumed) {
+    // The caller would take the failure for a crash, although libvirt may have stopped the domain on request.
+    if (has_guest_exited_ || resumed.error().code == ErrorCode::kUnavailable) {
+      co_await exit_.wait_until(get_time() + kTerminationTimeout + kExitReasonTimeout);
+    }
+    co_return resumed;
+  }
   if (tracking_.empty()) {
     start_tracking();
   }
@@ -224,7 +282,7 @@ Result<> DomainVm::initialize_disks_now() {
 
 Result<> DomainVm::update_supervision() {
   const bool needs_supervision = !get_config().disks.empty();
-  if (!exit_.is_ready() && is_supervised_ != needs_supervision) {
+  if (get_process_id() != 0 && !exit_.is_ready() && is_supervised_ != needs_supervision) {
     RETURN_IF_ERROR(needs_supervision ? get_process().supervise_now(context_.options.supervisor_socket_path,
                                                                     get_config().run_deadline)
                                       : get_process().release());
@@ -371,6 +429,9 @@ Result<std::string> DomainVm::detach() {
   tracking_.cancel_all();
   DetachedState addition;
   addition.set_is_paused_for_restart(is_paused_for_reconnection_);
+  if (is_supervised_) {
+    *addition.mutable_supervised_process() = get_process().make_record();
+  }
   // Concatenation merges two messages.
   return serialized_state + addition.SerializeAsString();
 }

@@ -12,6 +12,7 @@ namespace handoff::qemu {
 struct DriverContext {
   Runtime& runtime;
   Options options;
+  const LinkMonitor& links;
   std::optional<QemuUser> user;
   std::shared_ptr<Mailbox> mailbox = std::make_shared<Mailbox>(runtime);
 
@@ -43,6 +44,9 @@ class DomainVm final : public QemuVm {
   // replaced before the host's first report, and may block.
   Task<Result<>> initialize_disks() { return set_disks(get_config().disks); }
   Result<> initialize_disks_now();
+  // Replaces initialize_incoming. It does not call libvirt, which may be waiting for its hook.
+  Task<Result<>> initialize_destination();
+  Task<std::string> wait_for_process_exit() { return get_process().wait_for_exit(); }
   // Follows initialize_new or initialize_adopted.
   void start_tracking(bool is_paused_for_restart = false);
   // Of an incoming copy: defines the domain on this host once it has resumed.
@@ -50,6 +54,7 @@ class DomainVm final : public QemuVm {
 
   Task<Result<>> prepare_handoff(wire::VmSpec& spec) override;
   bool can_repeat_requests() const override;
+  Task<hypervisor::RequestQueue> query_request_queue() override;
   Task<Result<>> send_final_memory() override;
   Task<Result<>> resume() override;
   Task<hypervisor::VmExit> wait_for_exit() override { return exit_.wait(); }
@@ -65,6 +70,8 @@ class DomainVm final : public QemuVm {
  private:
   Result<> update_supervision();
   Task<Result<>> refresh_state();
+  Task<> refresh_network(wire::QemuSpec& reported);
+  void refresh_disk_devices();
   // Returns the top block node of each device.
   Task<Result<std::map<std::string, std::string>>> list_active_nodes();
   void handle_job_event() override;

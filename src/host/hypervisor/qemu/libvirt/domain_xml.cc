@@ -32,6 +32,17 @@ constexpr std::array<std::pair<const char*, const char*>, 8> kLocalDevices{{
      "the CPU has features that cannot migrate"},
 }};
 
+// Conditions on the <source> of a handoff disk under which block_resize fails, or resizes another image.
+constexpr std::array<std::pair<const char*, const char*>, 5> kFixedSizeSources{{
+    {"ancestor::backingStore", "is the backing image of"},
+    {"parent::mirror", "is the destination of a block copy of"},
+    {"../mirror", "is the source of a block copy of"},
+    // A boot opens it with the new size.
+    {"../readonly and /domain/@id", "is read-only as"},
+    {"slices or ../throttlefilters or ../driver[@copy_on_read='on' or (@type!='raw' and @type!='qcow2')]",
+     "has a slice, a filter or a format other than raw and qcow2 as"},
+}};
+
 Result<pugi::xml_document> parse_xml(const std::string& xml) {
   pugi::xml_document document;
   if (const pugi::xml_parse_result result = document.load_buffer(xml.data(), xml.size()); !result) {
@@ -91,11 +102,20 @@ void set_source(xml_node source, const DiskAttachment& disk) {
 void describe_disk(xml_node node, DomainDescription& description) {
   const std::string write_policy = get_text(node, "driver/@error_policy");
   const std::string read_policy = get_text(node, "driver/@rerror_policy");
-  const DomainDisk& disk = description.disks.emplace_back(
-      get_text(node, "target/@dev"), get_disk_name(node.child("source")),
-      get_text(node, "@device") == "cdrom",
-      write_policy == "stop" && (read_policy.empty() || read_policy == "stop"),
-      get_text(node, "driver/@type") == "qcow2", format_xml(node), get_text(node, "source/@name"));
+  const DomainDisk& disk =
+      description.disks.emplace_back(get_text(node, "target/@dev"), get_disk_name(node.child("source")),
+                                     get_text(node, "@device") == "cdrom",
+                                     write_policy == "stop" && (read_policy.empty() || read_policy == "stop"),
+                                     get_text(node, "driver/@type") == "qcow2", format_xml(node),
+                                     get_text(node, "source/@name"), get_text(node, "alias/@name"));
+  for (const pugi::xpath_node& source : node.select_nodes(".//source")) {
+    const std::string disk_name = get_disk_name(source.node());
+    for (const auto& [condition, relation] : kFixedSizeSources) {
+      if (!disk_name.empty() && pugi::xpath_query(condition).evaluate_boolean(source)) {
+        description.resize_blockers.emplace(disk_name, fmt::format("it {} {}", relation, disk.target));
+      }
+    }
+  }
   if (!node.child("mirror").empty()) {
     description.blockers.push_back(fmt::format("disk {} is being copied", disk.target));
   } else if (disk.disk_name.empty() && node.child("readonly").empty() && !node.child("source").empty()) {
@@ -153,6 +173,12 @@ Result<DomainDescription> describe_domain(const std::string& xml) {
        domain.select_nodes("os/kernel | os/initrd | devices/disk[readonly]/source[@file or @dev]")) {
     description.required_files.push_back(get_text(file.node(), "text() | @file | @dev"));
   }
+  for (const pugi::xpath_node& interface :
+       domain.select_nodes("devices/interface[@type='bridge'][not(virtualport or source/@network)]")) {
+    wire::NetworkDevice& device = description.network_devices.emplace_back();
+    device.set_bridge(get_text(interface.node(), "source/@bridge"));
+    device.set_mac_address(get_text(interface.node(), "mac/@address"));
+  }
   for (const auto& [xpath, blocker] : kLocalDevices) {
     if (!domain.select_nodes(xpath).empty()) {
       description.blockers.emplace_back(blocker);
@@ -195,6 +221,7 @@ Result<std::string> rewrite_domain_xml(const std::string& xml, const hypervisor:
                         quote_text(disk_name), config.spec.name());
     }
     set_source(source.node(), *disk);
+    // ioeventfd stays on, unlike in add_disk. Without it, QEMU 7.2 aborts at the pivot of a block copy.
     if (const xml_node driver = source.parent().child("driver"); driver.attribute("error_policy").empty()) {
       set_attributes(driver, {{"error_policy", "stop"}});
     }

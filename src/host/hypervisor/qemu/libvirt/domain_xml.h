@@ -27,6 +27,8 @@ struct DomainDisk {
   // The <disk> element.
   std::string xml;
   std::string export_name;
+  // The ID of QEMU's device. Only a running domain has it.
+  std::string device_id;
 };
 
 struct DomainDescription {
@@ -41,6 +43,10 @@ struct DomainDescription {
   // As in wire::LibvirtDomain.
   std::vector<std::string> blockers;
   std::vector<std::string> required_files;
+  // The interfaces on a Linux bridge that the XML names. A libvirt network may use another one on each host.
+  std::vector<wire::NetworkDevice> network_devices;
+  // As in wire::InspectDomainResponse.
+  std::map<std::string, std::string> resize_blockers;
 };
 
 // `xml` is an output of libvirt.
@@ -54,7 +60,7 @@ Result<std::string> make_definition_xml(const std::string& xml,
                                         const std::vector<hypervisor::DiskAttachment>& exports = {});
 
 // Returns the XML for a new QEMU process, from a definition or from the XML of a running domain. It has the
-// marker, the exports of `config`, a PID file and a monitor in `directory`, and extra_arguments.
+// marker, the exports of `config`, a PID file and monitors in `directory`, and extra_arguments.
 Result<std::string> rewrite_domain_xml(const std::string& xml, const hypervisor::VmConfig& config,
                                        const InstanceDirectory& directory,
                                        const std::vector<std::string>& extra_arguments);
