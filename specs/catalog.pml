@@ -89,7 +89,7 @@ byte voters, known_membership, member_index;
 #define IS_IDLE (self.state == HOLDS_LOG && IS_COMMITTED && self.cached == self.log)
 #define HAS_BOTH_FAULTS (has_restored && has_rolled_back)
 /* Only a probe of the members shows that there is no successor, as in rollback.pml. The election does not. */
-#define CAN_VOUCH (last_elected == leader_index || !GUARD(no_self_confirmation))
+#define CAN_CONFIRM (last_elected == leader_index || !GUARD(no_self_confirmation))
 #define CAN_WRITE_CACHE ((etcd.leader == leader_index || !GUARD(election_check)) && \
                          (etcd.log == self.cached || !GUARD(cache_predecessor)))
 #define MERGE_LOG(target, source) WHEN(GET_POSITION(source) > GET_POSITION(target), target = source)
@@ -201,7 +201,7 @@ proctype use_server(byte leader_index; byte server_index) {
   /* Each server reports the membership that it has stored. */
   :: d_step { self.state == READ_ONLY && server.membership > self.membership -> self.membership = server.membership }
   :: d_step { self.state == HOLDS_LOG && HAS_BIT(MEMBERS & ~self.accepted, server_index) &&
-              ACCEPTS_APPEND(server_index) && (!server.is_unconfirmed || CAN_VOUCH) ->
+              ACCEPTS_APPEND(server_index) && (!server.is_unconfirmed || CAN_CONFIRM) ->
        server.promised_epoch = self.epoch;
        server.membership = self.membership;
        server.is_unconfirmed = false;

@@ -60,8 +60,8 @@ byte copied_epoch = 1;  /* A virtual server got it together with the joint membe
 bit is_unconfirmed;
 bit has_started_takeover;
 bit has_witness;         /* Host 0 has an acknowledgement that the server has lost. */
-bit is_vouched;          /* By host 0. */
-bit has_committed_before_vouching;
+bit is_confirmed_by_owner;          /* By host 0. */
+bit has_committed_before_confirmation;
 
 #define self hosts[host_index]
 #define server servers[server_index]
@@ -98,13 +98,13 @@ proctype deliver_requests(byte host_index; byte server_index) {
             self.unconfirmed = BIT(server_index));
        self.accepted = self.accepted | BIT(server_index) }
   /* An append of host 0 confirms the replica. It need not include the record unless that has committed. */
-  :: d_step { host_index == 0 && IS_UNCONFIRMED(server_index) && is_vouched && ACCEPTS_MEMBERSHIP &&
+  :: d_step { host_index == 0 && IS_UNCONFIRMED(server_index) && is_confirmed_by_owner && ACCEPTS_MEMBERSHIP &&
               server.promised_epoch <= EPOCH && (self.membership == server.membership || !GUARD(same_membership)) &&
-              (server.log != 0 || !has_committed_before_vouching || !GUARD(commit_reached)) ->
+              (server.log != 0 || !has_committed_before_confirmation || !GUARD(commit_reached)) ->
        is_unconfirmed = false;
-       has_committed_before_vouching = false }
+       has_committed_before_confirmation = false }
   :: d_step { self.is_leading && ACCEPTS_MEMBERSHIP && server.promised_epoch <= EPOCH &&
-              (!HAS_ROLLBACK || host_index == 0) && (!IS_UNCONFIRMED(server_index) || is_vouched) ->
+              (!HAS_ROLLBACK || host_index == 0) && (!IS_UNCONFIRMED(server_index) || is_confirmed_by_owner) ->
        server.promised_epoch = EPOCH;
        WHEN(EPOCH == 2, server.holder = host_index);
        merge_log(server.log, self.log);
@@ -118,7 +118,7 @@ proctype run_host(byte host_index) {
        assert(FIRST_HOST_EPOCH == 1 || !hosts[1 - host_index].is_leading);  /* An epoch has one leader. */
        COVER(recovery_after_replacement, self.membership == FINAL && !is_rolled_back && committed > 0);
        COVER(recovery_after_rollback, self.membership == FINAL && is_rolled_back && committed > 0);
-       COVER(recovery_with_confirmed_server, is_vouched && self.unconfirmed == 0 && !is_unconfirmed &&
+       COVER(recovery_with_confirmed_server, is_confirmed_by_owner && self.unconfirmed == 0 && !is_unconfirmed &&
              HAS_BIT(self.accepted, ROLLED_BACK_SERVER) && committed > 0);
        self.is_leading = true;
        self.accepted = (HAS_ROLLBACK -> BIT(SERVER_COUNT) - 1 : 0);
@@ -134,10 +134,10 @@ proctype run_host(byte host_index) {
        self.membership++;
        WHEN(!self.is_leading, self.accepted = 0; self.unconfirmed = 0; self.log = 0) }
   /* rollback.pml shows how host 0 excludes a successor. */
-  :: d_step { host_index == 0 && is_unconfirmed && !is_vouched && !has_witness && !has_started_takeover &&
+  :: d_step { host_index == 0 && is_unconfirmed && !is_confirmed_by_owner && !has_witness && !has_started_takeover &&
               HAS_CURRENT_MEMBERSHIP ->
-       is_vouched = true;
-       has_committed_before_vouching = committed > 0 }
+       is_confirmed_by_owner = true;
+       has_committed_before_confirmation = committed > 0 }
   od
 }
 

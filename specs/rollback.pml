@@ -18,8 +18,8 @@
 #define IS_VIRTUAL 0
 #endif
 
-mtype = { unvouched_start, all_members, owner_witness, quarantine, skipped_number, same_start, copy_promise };
-mtype = { copy_records, waits_for_absent_member, vouched_start, no_abstention };
+mtype = { unconfirmed_start, all_members, owner_witness, quarantine, skipped_number, same_start, copy_promise };
+mtype = { copy_records, waits_for_absent_member, confirmed_start, no_abstention };
 mtype = { election_with_unconfirmed_vote, commit_with_reinstated_replica, confirmation_by_owner };
 mtype = { repeated_fence, confirmation_without_controller, reported_membership, probed_membership };
 mtype = { restarted_poll, virtual_vote, owner_end, reinstatement_at_owner_end };
@@ -56,7 +56,7 @@ Server servers[SERVER_COUNT];
 Server snapshot;
 bit has_snapshot, has_rolled_back, has_restarted, has_new_generation, has_reinstated;
 bit has_started_takeover;  /* Until then, the controller knows host 0 as the owner. */
-byte vouched;              /* The servers for whose current start host 0 vouches. Host 1 has no successor. */
+byte confirmed_starts;              /* The servers whose current start host 0 confirms. Host 1 has no successor. */
 byte committed;  /* For checking only. */
 
 /* etcd, and the controller's memory. `targets` were untrusted before the membership was stored. */
@@ -82,15 +82,15 @@ byte owner_committed, known_end;
 #define PROVES_ROLLBACK (server_index == 0 && has_rolled_back && !has_new_generation && self.has_later_counter && \
                          GUARD(owner_witness))
 #define CAN_DELIVER (!PROVES_ROLLBACK && self.membership >= server.membership)
-#define CAN_APPEND (server.trust != UNCONFIRMED || host_index == 1 || HAS_BIT(vouched, server_index) || \
-                    !GUARD(vouched_start))
+#define CAN_APPEND (server.trust != UNCONFIRMED || host_index == 1 || HAS_BIT(confirmed_starts, server_index) || \
+                    !GUARD(confirmed_start))
 #define CAN_ROLL_BACK (has_snapshot && !has_rolled_back)
 #define GET_MASK(predicate) (predicate(0) + 2 * predicate(1) + 4 * predicate(2))
 #define IS_UNCONFIRMED(index) (servers[index].trust == UNCONFIRMED)
 #define SHOWS_NO_SUCCESSOR(index) (servers[index].promised_epoch == 1 && servers[index].trust != QUARANTINED && \
   (servers[index].membership <= hosts[0].membership || !GUARD(probed_membership)))
 #define IS_CONFIRMED_WITHOUT_SUCCESSOR(index) (SHOWS_NO_SUCCESSOR(index) && \
-  (servers[index].trust == CONFIRMED || HAS_BIT(vouched, index)))
+  (servers[index].trust == CONFIRMED || HAS_BIT(confirmed_starts, index)))
 #define CONTROLLER_CONFIRMS_OWNER \
   (!has_started_takeover && (hosts[0].membership == stored_membership || !GUARD(reported_membership)))
 #define PROBE_FINDS_NO_SUCCESSOR \
@@ -131,11 +131,11 @@ inline restore_snapshot() {
 
 inline confirm_replica() {
   server.trust = CONFIRMED;
-  vouched = vouched & ~BIT(server_index)
+  confirmed_starts = confirmed_starts & ~BIT(server_index)
 }
 
 inline start_again(index) {
-  vouched = vouched & ~BIT(index);
+  confirmed_starts = confirmed_starts & ~BIT(index);
   WHEN(GUARD(same_start), targets = targets & ~BIT(index))
 }
 
@@ -192,10 +192,10 @@ proctype run_host(byte host_index) {
        WHEN(IS_VIRTUAL && host_index == 0, owner_committed = self.poll.log);
        committed = MAX(committed, self.poll.log) }
   /* Promises and membership numbers only rise, so a probe can be one step. */
-  :: d_step { host_index == 0 && (GET_MASK(IS_UNCONFIRMED) & ~vouched) &&
+  :: d_step { host_index == 0 && (GET_MASK(IS_UNCONFIRMED) & ~confirmed_starts) &&
               (CONTROLLER_CONFIRMS_OWNER || PROBE_FINDS_NO_SUCCESSOR) ->
        COVER(confirmation_without_controller, has_started_takeover);
-       vouched = GET_MASK(IS_UNCONFIRMED) }
+       confirmed_starts = GET_MASK(IS_UNCONFIRMED) }
   /* The owner writes a second record. */
   :: d_step { HAS_SECOND_RECORD && host_index == 0 && self.poll.log == ADD_RECORD(0, 1) ->
        self.poll.accepted = 0;
@@ -219,7 +219,7 @@ active proctype inject_faults() {
        restore_snapshot() }
   :: d_step { CAN_ROLL_BACK && !IS_VIRTUAL ->
        restore_snapshot();
-       servers[0].trust = (GUARD(unvouched_start) -> UNCONFIRMED : CONFIRMED);
+       servers[0].trust = (GUARD(unconfirmed_start) -> UNCONFIRMED : CONFIRMED);
        start_again(0) }
   /* A witness notices before the server answers, or its engine is replaced. */
   :: d_step { CAN_ROLL_BACK && !IS_VIRTUAL ->

@@ -66,7 +66,7 @@ Task<> ReplicaConfirmation::confirm_replicas(ReplicatedLog& log) {
     co_await backoff.wait_for_retry();
   }
   for (const auto& [replica, start_id] : starts) {
-    replica->vouched_start_id = start_id;
+    replica->confirmed_start_id = start_id;
   }
 }
 

@@ -19,7 +19,7 @@ bool has_matching_vote(const QuorumResponse& poll, const wire::StorageServer& se
 void add_reply(QuorumResponse& poll, ReplicaSet& replicas, const std::shared_ptr<RemoteReplica>& replica,
                Result<wire::LogResponse> response) {
   if (response && response->state().trust() == wire::REPLICA_TRUST_UNCONFIRMED &&
-      replica->vouched_start_id == response->stamp().start_id()) {
+      replica->confirmed_start_id == response->stamp().start_id()) {
     response->mutable_state()->set_trust(wire::REPLICA_TRUST_CONFIRMED);
   }
   poll.failures += storage_client::describe_missing_vote(replica->server, response);

@@ -18,7 +18,7 @@ struct Recovery {
 Task<Recovery> recover_log(ReplicaSet& replicas, Fence fence, VotePredicate is_preferred = nullptr);
 
 // recover_log, after a separate round of the same fence. A rollback can erase the first promise of a round
-// before the second is made, so that the owner finds neither and vouches for that replica. The next round
+// before the second is made, so that the owner finds neither and confirms that replica. The next round
 // carries the witness that proves such a rollback.
 Task<Recovery> recover_ownership_log(ReplicaSet& replicas, Fence fence, VotePredicate is_preferred = nullptr);
 

@@ -221,7 +221,7 @@ void ReplicaSender::send_batch(const Batch& batch, std::optional<flow::Window::P
   request.set_commit_sequence(window_.get_committed_sequence());
   request.set_traffic_class(batch.traffic_class);
   request.set_is_window_used(channel == kBulkChannel && transfer.is_window_used());
-  request.set_vouched_start_id(replica_->vouched_start_id);
+  request.set_confirmed_start_id(replica_->confirmed_start_id);
   BufferList payload;
   while (sent_sequence_ < batch.last_sequence) {
     const WindowRecord& record = window_.get_record(++sent_sequence_);

@@ -17,8 +17,8 @@ struct RemoteReplica {
   std::shared_ptr<ShardClient> shard;
   // The last record of this holder's current epoch that the replica has acknowledged, or 0.
   Sequence matched_sequence;
-  // AppendRequest.vouched_start_id. The replica's votes of that start count as confirmed for this holder.
-  StartId vouched_start_id;
+  // AppendRequest.confirmed_start_id. The replica's votes of that start count as confirmed for this holder.
+  StartId confirmed_start_id;
   // Until then, reads prefer other replicas.
   TimePoint read_penalty_end = TimePoint::min();
 };

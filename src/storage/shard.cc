@@ -229,7 +229,7 @@ void Shard::register_handlers() {
   add_handler(wire::kRead, reads_, &ReadService::handle_read);
   add_handler(wire::kReadTail, reads_, &ReadService::handle_read_tail);
   add_handler(wire::kReadPage, scrubber_, &Scrubber::handle_read_page);
-  add_handler(wire::kSalvage, salvage_, &SalvageService::handle_salvage);
+  add_handler(wire::kRecoverSectors, sector_recovery_, &SectorRecoveryService::handle_sector_recovery);
   add_handler(wire::kCompareReplicas, scrubber_, &Scrubber::handle_compare);
   add_handler(wire::kBeginExport, exports_, &ExportService::handle_begin);
   add_handler(wire::kReadExportPage, exports_, &ExportService::handle_read_page);

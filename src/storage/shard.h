@@ -4,7 +4,7 @@
 #include "storage/catch_up/catch_up_service.h"
 #include "storage/catch_up/export_service.h"
 #include "storage/catch_up/partial_copy_service.h"
-#include "storage/catch_up/salvage_service.h"
+#include "storage/catch_up/sector_recovery_service.h"
 #include "storage/server_options.h"
 #include "storage/services/consensus_service.h"
 #include "storage/services/forwarding_service.h"
@@ -80,7 +80,7 @@ class Shard {
   ForwardingService forwarding_{context_, replicas_};
   MembershipService membership_{context_, replicas_};
   ReadService reads_{context_, replicas_, scrubber_, verifier_};
-  SalvageService salvage_{context_, replicas_, scrubber_};
+  SectorRecoveryService sector_recovery_{context_, replicas_, scrubber_};
   ExportService exports_{context_, replicas_, scrubber_};
   CatchUpService catch_up_{context_, replicas_, verifier_};
   PartialCopyService partial_copies_{context_, replicas_};

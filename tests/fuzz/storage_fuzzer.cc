@@ -118,13 +118,14 @@ class StorageFuzzer {
     const Epoch epoch{std::max<uint64_t>(state_.promised_epoch(), 1) + input_.consume_index(2)};
     const Sequence commit_sequence = input_.ConsumeBool() ? previous.sequence : Sequence();
     // No start has this ID, so an unconfirmed replica refuses the append.
-    const std::string_view voucher = input_.consume_rare_flag() ? "vouched_start_id: 2" : "";
+    const std::string_view confirmed_start = input_.consume_rare_flag() ? "confirmed_start_id: 2" : "";
     send_request(wire::kAppend,
                  "{0} {8} membership_number: {1} epoch: {2} previous {{ epoch: {3} sequence: {4} }} "
                  "commit_sequence: {5} records {{ position {{ epoch: {2} sequence: {6} }} "
                  "extents {{ offsets: [{7}, 65536] lengths: [4096, 8192] kinds: [1, 2] }} }}",
                  kHolder, state_.membership().number(), epoch, previous.epoch, previous.sequence,
-                 commit_sequence, previous.sequence + 1, input_.consume_index(32) * kSectorSize, voucher);
+                 commit_sequence, previous.sequence + 1, input_.consume_index(32) * kSectorSize,
+                 confirmed_start);
   }
 
   void send_host_request() {
@@ -183,7 +184,7 @@ class StorageFuzzer {
         send_request(wire::kSetLabel, "label: 'label'");
         break;
       case 8:
-        send_request(wire::kSalvage, "length: {} source {{ {} }}", input_.consume_index(2) * kMiB,
+        send_request(wire::kRecoverSectors, "length: {} source {{ {} }}", input_.consume_index(2) * kMiB,
                      storage_.get_server(1 - server_index_).ShortDebugString());
         break;
       default:

@@ -13,7 +13,7 @@ struct CertificateValidity {
   // Of the whole chain, in nanoseconds since the Unix epoch.
   int64_t start_time_ns = 0;
   int64_t expiry_time_ns = 0;
-  // Why the authority does not vouch for the certificate at any time. Empty if it does.
+  // Why the authority accepts the certificate at no time. Empty otherwise.
   std::string chain_error;
 
   // Fails with kPermissionDenied, naming the file and the cause.

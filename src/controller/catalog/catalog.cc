@@ -110,8 +110,8 @@ void Catalog::request_creation(const wire::LogLayout& layout) {
   location_changed_.notify_all();
 }
 
-void Catalog::set_creation_obstacle(std::string reason) {
-  if (std::exchange(creation_obstacle_, std::move(reason)) != creation_obstacle_) {
+void Catalog::set_creation_blocker(std::string reason) {
+  if (std::exchange(creation_blocker_, std::move(reason)) != creation_blocker_) {
     location_changed_.notify_all();
   }
 }
@@ -181,7 +181,7 @@ Task<Result<Catalog::OpenOutcome>> Catalog::open_log() {
     CO_RETURN_IF_ERROR(co_await create_log());
   } else if (!is_known_to_exist() && !was_log_found_) {
     co_return make_error(ErrorCode::kFailedPrecondition, "it has not been found or created: {}",
-                         creation_obstacle_);
+                         creation_blocker_);
   }
   // If etcd is from a backup, the nodes know a later end.
   const bool is_end_confirmed = get_time() >= witness_deadline_ && (is_known_to_exist() || !was_log_found_);

@@ -68,7 +68,7 @@ class Catalog {
   // and those of the writer. Precondition: the cluster has no catalog with another membership.
   void request_creation(const wire::LogLayout& layout);
   // `reason` says why request_creation has not been called.
-  void set_creation_obstacle(std::string reason);
+  void set_creation_blocker(std::string reason);
 
   // The remaining methods serve a forced recovery of the log, which gives it a minimum epoch above that of
   // its head. Whichever leader then opens the log continues it from the more advanced of the log and etcd.
@@ -122,7 +122,7 @@ class Catalog {
   std::optional<CatalogLog> log_;
   std::optional<wire::LogLayout> requested_layout_;
   bool was_log_found_ = false;
-  std::string creation_obstacle_ = "no storage server has reported";
+  std::string creation_blocker_ = "no storage server has reported";
   // Not null during `run`.
   MetadataWriter* writer_ = nullptr;
   // The transaction that was taken from the writer and is not yet in etcd.

@@ -57,14 +57,14 @@ LogHolder::Starts LogHolder::list_starts() const {
 
 void LogHolder::confirm_starts(const Starts& starts) {
   for (const auto& [replica, start_id] : starts) {
-    replica->vouched_start_id = start_id;
+    replica->confirmed_start_id = start_id;
   }
 }
 
 Task<Result<std::string>> LogHolder::acquire(Evidence evidence) {
   log_.stop_leading({ErrorCode::kNotOwner, "the catalog's log is being acquired again"});
   for (const auto& replica : replicas_.get_replicas()) {
-    replica->vouched_start_id = {};
+    replica->confirmed_start_id = {};
   }
   replicas_.set_read_floor_as_end(false);
   // A forced recovery has discarded the records that its replicas lack.

@@ -24,7 +24,7 @@ Task<> CatalogCreator::request_creation_when_possible() {
     if (request) {
       co_return;
     }
-    catalog_.set_creation_obstacle(request.error().message);
+    catalog_.set_creation_blocker(request.error().message);
     // Until then, an attempt sends no request.
     if (inventory_.cluster.cluster_id() == 0) {
       backoff.reset_delay();

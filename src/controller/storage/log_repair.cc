@@ -83,8 +83,8 @@ Task<Result<>> LogRepair::update_members(const Log& log, Result<> synchronizatio
   // The third member may never catch up. The removal fails while that one must still copy from the replica.
   const bool should_remove = learner_id == 0 && (is_synchronized || has_current_quorum);
   const std::vector<ServerId> source_ids = list_online_nonmembers();
-  Result<> removal = co_await salvage_from_nonmembers(should_remove ? SalvageSources::kAllNonmembers
-                                                                    : SalvageSources::kFormerMembers);
+  Result<> removal = co_await recover_sectors_from_nonmembers(
+      should_remove ? RecoverySources::kAllNonmembers : RecoverySources::kFormerMembers);
   if (removal && should_remove) {
     removal = co_await remove_nonmember_replicas(source_ids);
   }
@@ -258,7 +258,7 @@ Task<Result<>> LogRepair::move_replica(ServerId learner_id) {
   CO_RETURN_IF_ERROR(co_await repair::replace_member(
       context_.clients, layout, move->source_server_id, destination.get_descriptor(),
       std::bind_front(&LogRepair::store_membership, this, 1),
-      std::bind_front(&LogRepair::salvage_from_failed_learner, this, destination.get_id()),
+      std::bind_front(&LogRepair::recover_sectors_from_failed_learner, this, destination.get_id()),
       std::bind_front(read_quorum_evidence, std::cref(context_))));
   moves_.erase_history(log_id_);
   moves_.reserve_unreported_bytes(destination, log_bytes);
@@ -268,8 +268,9 @@ Task<Result<>> LogRepair::move_replica(ServerId learner_id) {
   co_return {};
 }
 
-// A salvage skips the servers that count as down, but the removal needs only an answer from the learner.
-Task<Result<>> LogRepair::salvage_from_failed_learner(ServerId learner_id) {
+// A sector recovery skips the servers that count as down, but the removal needs only an answer from the
+// learner.
+Task<Result<>> LogRepair::recover_sectors_from_failed_learner(ServerId learner_id) {
   CO_ASSIGN_OR_RETURN(const Log* const log, logs_.find_live_log(log_id_));
   const StorageServer& learner = inventory_.servers.at(learner_id);
   for (const ServerId server_id : decode_ids<ServerId>(log->record.member_ids())) {
@@ -280,7 +281,7 @@ Task<Result<>> LogRepair::salvage_from_failed_learner(ServerId learner_id) {
                            member.get_name(), learner.get_name());
     }
   }
-  co_return co_await salvage_from_nonmembers(SalvageSources::kAllNonmembers);
+  co_return co_await recover_sectors_from_nonmembers(RecoverySources::kAllNonmembers);
 }
 
 std::vector<ServerId> LogRepair::list_online_nonmembers() const {
@@ -295,7 +296,7 @@ std::vector<ServerId> LogRepair::list_online_nonmembers() const {
 // A replica on a server that is down is left for the scan that follows the server's return.
 // This must precede the removal of a replica, which saves its copies only of lost extents, not of corrupt
 // blocks.
-Task<Result<>> LogRepair::salvage_from_nonmembers(SalvageSources source_kind) {
+Task<Result<>> LogRepair::recover_sectors_from_nonmembers(RecoverySources source_kind) {
   const auto log = logs_.find_live_log(log_id_);
   CO_RETURN_IF_ERROR(log);
   std::vector<wire::StorageServer> members;
@@ -317,12 +318,13 @@ Task<Result<>> LogRepair::salvage_from_nonmembers(SalvageSources source_kind) {
       const auto probe = co_await caller.call(source, wire::kProbe);
       if (!probe) {
         result = Failure(probe.error());
-      } else if (probe->has_state() && (source_kind == SalvageSources::kAllNonmembers ||
+      } else if (probe->has_state() && (source_kind == RecoverySources::kAllNonmembers ||
                                         probe->status() != wire::LOG_STATUS_UNKNOWN_LOG)) {
-        const auto salvage = co_await caller.salvage_lost_extents(member, source, /*should_read_data=*/true);
+        const auto sector_recovery =
+            co_await caller.recover_lost_extents(member, source, /*should_read_data=*/true);
         // kNotFound: `source` has no replica to export.
-        if (!salvage && salvage.error().code != ErrorCode::kNotFound) {
-          result = Failure(salvage.error());
+        if (!sector_recovery && sector_recovery.error().code != ErrorCode::kNotFound) {
+          result = Failure(sector_recovery.error());
         }
       }
     }
@@ -330,7 +332,8 @@ Task<Result<>> LogRepair::salvage_from_nonmembers(SalvageSources source_kind) {
   co_return result;
 }
 
-// A nonmember that is not in source_ids, the sources of the preceding salvage, stays for the next repair.
+// A nonmember that is not in source_ids, the sources of the preceding sector recovery, stays for the next
+// repair.
 Task<Result<>> LogRepair::remove_nonmember_replicas(std::vector<ServerId> source_ids) {
   CO_ASSIGN_OR_RETURN(Log * log, logs_.find_live_log(log_id_));
   const stored::Log record = log->record;

@@ -51,7 +51,7 @@ class LogRepair {
   const ReplicaMove& get_move() const { return move_; }
 
  private:
-  enum class SalvageSources { kFormerMembers, kAllNonmembers };
+  enum class RecoverySources { kFormerMembers, kAllNonmembers };
 
   // Returns a member that needs a catch-up now, or 0.
   ServerId find_lagging_member(Log& log);
@@ -65,9 +65,9 @@ class LogRepair {
   // Returns the server of a learner that can serve the log's next move, or 0.
   Task<ServerId> find_reusable_learner();
   Task<Result<>> move_replica(ServerId learner_id);
-  Task<Result<>> salvage_from_failed_learner(ServerId learner_id);
+  Task<Result<>> recover_sectors_from_failed_learner(ServerId learner_id);
   std::vector<ServerId> list_online_nonmembers() const;
-  Task<Result<>> salvage_from_nonmembers(SalvageSources sources);
+  Task<Result<>> recover_sectors_from_nonmembers(RecoverySources sources);
   Task<Result<>> remove_nonmember_replicas(std::vector<ServerId> source_ids);
 
   const Dependencies& dependencies_;

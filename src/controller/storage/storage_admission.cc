@@ -25,9 +25,9 @@ bool is_behind(const wire::StorageStatus& status, const wire::StorageStatus& rec
 }
 
 void add_duplicate(Inventory& inventory, StorageServer& server, ServerId duplicate_id) {
-  if (!contains_value(server.record.rival_ids(), duplicate_id)) {
+  if (!contains_value(server.record.duplicate_server_ids(), duplicate_id)) {
     const auto record = inventory.edit_record(server);
-    auto& duplicate_ids = *record->mutable_rival_ids();
+    auto& duplicate_ids = *record->mutable_duplicate_server_ids();
     if (duplicate_ids.size() == kMaxDuplicateCount) {
       duplicate_ids.erase(duplicate_ids.begin());
     }
@@ -56,9 +56,9 @@ Task<Result<>> check_succession(const TermContext& context, StorageServer& incum
     co_return {};
   }
   // The incumbent may only be restarting, and must not be replaced by a known duplicate or an older copy.
-  const bool is_suspect = has_same_id
-                              ? is_behind(status, incumbent.record.status())
-                              : contains_value(incumbent.record.rival_ids(), status.server().server_id());
+  const bool is_suspect =
+      has_same_id ? is_behind(status, incumbent.record.status())
+                  : contains_value(incumbent.record.duplicate_server_ids(), status.server().server_id());
   const bool has_left_address = reply || reply.error().code == ErrorCode::kUnavailable;
   const bool is_timed_out =
       get_time() > incumbent.reports.get_last_report_time() + context.options.node_timeout;
@@ -94,7 +94,7 @@ Task<Result<>> check_storage_admission(const TermContext& context, const wire::S
   }
   // A server that returns while it still has replicas takes its name back from whoever used its absence.
   if (known != nullptr && !known->log_ids.empty() && !known->record.is_declared_lost() &&
-      !contains_value(name_holder->record.rival_ids(), known->get_id())) {
+      !contains_value(name_holder->record.duplicate_server_ids(), known->get_id())) {
     if (name_holder->get_descriptor().address() != sender.address()) {
       add_duplicate(context.inventory, *known, name_holder->get_id());
     }

@@ -17,8 +17,8 @@ inline constexpr rpc::Method<ResolvePartialCopyRequest, ResolvePartialCopyRespon
 inline constexpr rpc::Method<TestWriteRequest, TestWriteResponse> kTestWrite{
     121, "TestWrite", {Role::kController}};
 inline constexpr rpc::Method<SetLabelRequest, LogResponse> kSetLabel{122, "SetLabel", {Role::kController}};
-inline constexpr rpc::Method<SalvageRequest, SalvageResponse> kSalvage{
-    123, "Salvage", {Role::kController, Role::kStorage}};
+inline constexpr rpc::Method<RecoverSectorsRequest, RecoverSectorsResponse> kRecoverSectors{
+    123, "RecoverSectors", {Role::kController, Role::kStorage}};
 
 // Adds `finding` to the one of the same kind and server, if there is one.
 inline void add_finding(std::vector<ComparisonFinding>& findings, const ComparisonFinding& finding) {

@@ -33,21 +33,21 @@ Task<Result<wire::ResolvePartialCopyResponse>> resolve_partial_copy(
 }
 
 // Makes `source` copy the sectors that it has lost from `replica`. Returns the versions that it has skipped.
-Task<Result<std::vector<wire::VersionedRange>>> salvage_from_replica(const ReplicaCaller& caller,
-                                                                     const ReplicaReply& source,
-                                                                     const ReplicaReply& replica) {
+Task<Result<std::vector<wire::VersionedRange>>> recover_sectors_from_replica(const ReplicaCaller& caller,
+                                                                             const ReplicaReply& source,
+                                                                             const ReplicaReply& replica) {
   CO_ASSIGN_OR_RETURN(const auto inspection, co_await resolve_partial_copy(
                                                  caller, replica.server, wire::PARTIAL_COPY_ACTION_INSPECT));
   if (!inspection.has_newer_version() && replica.get_last_position().sequence == 0) {
     co_return std::vector<wire::VersionedRange>();
   }
-  co_return co_await caller.salvage_lost_extents(source.server, replica.server, /*should_read_data=*/true);
+  co_return co_await caller.recover_lost_extents(source.server, replica.server, /*should_read_data=*/true);
 }
 
 // Empties and quarantines `replica`, after `source` has copied the sectors that it has lost from it.
 Task<Result<>> discard_replica(const ReplicaCaller& caller, const ReplicaReply& source,
                                const ReplicaReply& replica) {
-  CO_ASSIGN_OR_RETURN(auto lost_ranges, co_await salvage_from_replica(caller, source, replica));
+  CO_ASSIGN_OR_RETURN(auto lost_ranges, co_await recover_sectors_from_replica(caller, source, replica));
   CO_RETURN_IF_ERROR(co_await resolve_partial_copy(caller, replica.server, wire::PARTIAL_COPY_ACTION_DISCARD,
                                                    /*after_sequence=*/0, std::move(lost_ranges)));
   co_return {};

@@ -59,11 +59,11 @@ using ReadEvidence = std::function<Task<wire::QuorumEvidence>(wire::LogLayout lo
 // Replaces the member old_server_id, which may be down, and returns the final membership.
 // If new_server fails, the old members are restored under a higher number and the result is an error.
 // After any error the stored membership may be joint: call finish_replacement until it is not.
-// A learner whose copy fails is removed only after salvage_sectors, if that is set, has succeeded.
+// A learner whose copy fails is removed only after recover_sectors, if that is set, has succeeded.
 Task<Result<wire::Membership>> replace_member(rpc::ClientPool& pool, wire::LogLayout log,
                                               ServerId old_server_id, wire::StorageServer new_server,
                                               StoreMembership store_membership,
-                                              std::function<Task<Result<>>()> salvage_sectors = nullptr,
+                                              std::function<Task<Result<>>()> recover_sectors = nullptr,
                                               ReadEvidence read_evidence = nullptr);
 
 // Ends the joint membership of `log`. Returns the stored successor: its members are next_members, or the old

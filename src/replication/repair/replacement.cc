@@ -118,15 +118,15 @@ Task<bool> may_have_last_copy(rpc::ClientPool& pool, wire::LogLayout log, wire::
 }
 
 // It skips the members that are absent, because a learner that waited for one could fill its server.
-Task<Result<>> salvage_from_learner(const ReplicaCaller& caller, const wire::Membership& membership,
-                                    wire::StorageServer learner) {
+Task<Result<>> recover_sectors_from_learner(const ReplicaCaller& caller, const wire::Membership& membership,
+                                            wire::StorageServer learner) {
   const ReplicaReplies replies = co_await caller.probe_servers(membership);
   for (const ReplicaReply& reply : replies) {
     if (!reply.is_ok()) {
       continue;
     }
     CO_RETURN_IF_ERROR(
-        co_await caller.salvage_lost_extents(reply.server, learner, /*should_read_data=*/false));
+        co_await caller.recover_lost_extents(reply.server, learner, /*should_read_data=*/false));
   }
   co_return {};
 }
@@ -180,20 +180,20 @@ Task<Result<>> retire_replica(rpc::ClientPool& pool, wire::LogLayout log, wire::
   const bool blocks_rebuild = lost_member_id != 0 && probe.status() == wire::LOG_STATUS_QUARANTINED;
   // A sector that had no intact copy when a member joined is a lost extent there.
   for (const wire::StorageServer& member : log.membership().members()) {
-    const bool should_salvage = blocks_rebuild
-                                    ? member.server_id() != lost_member_id
-                                    : !wire::contains_server(former.members(), ServerId(member.server_id()));
-    if (was_member && should_salvage) {
-      CO_RETURN_IF_ERROR(co_await caller.salvage_lost_extents(member, server, /*should_read_data=*/false));
+    const bool should_recover_sectors =
+        blocks_rebuild ? member.server_id() != lost_member_id
+                       : !wire::contains_server(former.members(), ServerId(member.server_id()));
+    if (was_member && should_recover_sectors) {
+      CO_RETURN_IF_ERROR(co_await caller.recover_lost_extents(member, server, /*should_read_data=*/false));
       // The absent successor has lost extents where the others have corrupt blocks, which no index shows.
       if (blocks_rebuild) {
-        CO_RETURN_IF_ERROR(co_await caller.salvage_lost_extents(member, server, /*should_read_data=*/true));
+        CO_RETURN_IF_ERROR(co_await caller.recover_lost_extents(member, server, /*should_read_data=*/true));
       }
     }
   }
   if (!wire::contains_server(former.members(), ServerId(server.server_id())) &&
       probe.state().last().sequence() > 0) {
-    CO_RETURN_IF_ERROR(co_await salvage_from_learner(caller, log.membership(), server));
+    CO_RETURN_IF_ERROR(co_await recover_sectors_from_learner(caller, log.membership(), server));
   }
   co_return co_await remove_replica(pool, server, LogId(log.log_id()), log.membership().number(),
                                     caller.find_recovered_position(server));
@@ -230,12 +230,12 @@ Task<std::optional<wire::Membership>> find_newer_membership(rpc::ClientPool& poo
 Task<Result<wire::Membership>> replace_member(rpc::ClientPool& pool, wire::LogLayout log,
                                               ServerId old_server_id, wire::StorageServer new_server,
                                               StoreMembership store_membership,
-                                              std::function<Task<Result<>>()> salvage_sectors,
+                                              std::function<Task<Result<>>()> recover_sectors,
                                               ReadEvidence read_evidence) {
   CO_ASSIGN_OR_RETURN(const wire::Membership joint, make_joint_membership(log, old_server_id, new_server));
   if (Result<> prepared = co_await prepare_learner(pool, log, new_server); !prepared) {
     if (!co_await may_have_last_copy(pool, log, new_server) &&
-        (!salvage_sectors || co_await salvage_sectors())) {
+        (!recover_sectors || co_await recover_sectors())) {
       co_await try_remove_replica(pool, new_server, log);
     }
     co_return Failure(std::move(prepared.error()));

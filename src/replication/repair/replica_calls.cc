@@ -8,7 +8,7 @@
 namespace handoff::repair {
 namespace {
 
-constexpr Duration kSalvageTimeout = 60s;
+constexpr Duration kSectorRecoveryTimeout = 60s;
 
 template <typename Predicate>
 bool has_reply_quorum(const wire::Membership& membership, const ReplicaReplies& replies, Predicate predicate,
@@ -262,14 +262,15 @@ Task<Result<>> ReplicaCaller::catch_up_replica(wire::StorageServer server, Repli
                        log_id_, server.name(), target.epoch, target.sequence, cause);
 }
 
-Task<Result<std::vector<wire::VersionedRange>>> ReplicaCaller::salvage_lost_extents(
+Task<Result<std::vector<wire::VersionedRange>>> ReplicaCaller::recover_lost_extents(
     wire::StorageServer member, wire::StorageServer source, bool should_read_data) const {
   std::vector<wire::VersionedRange> skipped_ranges;
-  wire::SalvageRequest request;
+  wire::RecoverSectorsRequest request;
   *request.mutable_source() = std::move(source);
   while (request.offset() < kMaxDiskSize) {
     request.set_length(should_read_data ? kMaxDiskSize - request.offset() : 0);
-    CO_ASSIGN_OR_RETURN(const auto response, co_await call(member, wire::kSalvage, request, kSalvageTimeout));
+    CO_ASSIGN_OR_RETURN(const auto response,
+                        co_await call(member, wire::kRecoverSectors, request, kSectorRecoveryTimeout));
     CO_RETURN_IF_ERROR(advance_offset(request, response));
     std::ranges::copy(response.skipped_ranges(), std::back_inserter(skipped_ranges));
   }

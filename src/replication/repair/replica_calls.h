@@ -139,7 +139,7 @@ class ReplicaCaller {
   // Makes `member` copy the sectors that it has lost from `source`. Without should_read_data, it finds only
   // the lost extents of its index. Returns the versions
   // that `source` has, but that may be other writes.
-  Task<Result<std::vector<wire::VersionedRange>>> salvage_lost_extents(wire::StorageServer member,
+  Task<Result<std::vector<wire::VersionedRange>>> recover_lost_extents(wire::StorageServer member,
                                                                        wire::StorageServer source,
                                                                        bool should_read_data) const;
 

@@ -8,23 +8,23 @@
 namespace handoff::storage {
 namespace {
 
-Task<Result<>> request_salvage(ShardContext& context, const Replica& replica, wire::StorageServer source,
-                               ByteRange range) {
+Task<Result<>> request_sector_recovery(ShardContext& context, const Replica& replica,
+                                       wire::StorageServer source, ByteRange range) {
   const std::vector<wire::StorageServer> servers = wire::list_servers(replica.get_attributes().membership());
   const auto local_server = std::ranges::find(servers, context.server_id, &wire::StorageServer::server_id);
   // A learner does not know its own address.
   if (local_server == servers.end()) {
     co_return {};
   }
-  wire::SalvageRequest request;
+  wire::RecoverSectorsRequest request;
   request.set_log_id(replica.get_log_id());
   *request.mutable_source() = *local_server;
   while (range.length > 0) {
     request.set_offset(range.offset);
     request.set_length(range.length);
     CO_ASSIGN_OR_RETURN(const auto reply,
-                        co_await context.call_peer(source, replica.get_log_id(), wire::kSalvage, request,
-                                                   wire::TRAFFIC_CLASS_REPAIR));
+                        co_await context.call_peer(source, replica.get_log_id(), wire::kRecoverSectors,
+                                                   request, wire::TRAFFIC_CLASS_REPAIR));
     range = make_range(std::max(reply.message.next_offset(), range.offset + kSectorSize), range.end());
   }
   co_return {};
@@ -68,7 +68,7 @@ Task<Result<>> preserve_intact_copies(ShardContext& context, const Replica& repl
   std::vector<engine::VersionedExtent> remaining_extents;
   for (const engine::VersionedExtent& lost : lost_extents) {
     if (lost.sequence <= replica.get_log().get_last_position().sequence) {
-      CO_RETURN_IF_ERROR(co_await request_salvage(context, replica, source.get_source(), lost.range));
+      CO_RETURN_IF_ERROR(co_await request_sector_recovery(context, replica, source.get_source(), lost.range));
       CO_ASSIGN_OR_RETURN(const auto extents,
                           co_await list_lost_extents(replica, source, lost.range, traffic_class));
       remaining_extents.insert(remaining_extents.end(), extents.begin(), extents.end());

@@ -25,7 +25,7 @@ Task<Result<ShardHistory>> ShardHistory::add_start(engine::Engine& engine, BootR
     mark.set_generation(std::max(mark.generation(), wire::get_generation(issued_counter)) + 1);
     stored.clear_starts();
   } else if (!history.is_confirmed_by_boot_record()) {
-    mark.set_unvouched_start_count(mark.unvouched_start_count() + 1);
+    mark.set_unconfirmed_start_count(mark.unconfirmed_start_count() + 1);
   }
   if (mark.generation() > wire::kMaxGeneration) {
     co_return make_error(ErrorCode::kLimitExceeded,

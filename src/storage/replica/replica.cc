@@ -90,7 +90,7 @@ wire::ReplicaTrust Replica::compute_trust(const ReplicaAttributes& attributes) c
   if (attributes.is_quarantined() || attributes.trust_mark().generation() != mark.generation()) {
     return wire::REPLICA_TRUST_QUARANTINED;
   }
-  return attributes.trust_mark().unvouched_start_count() == mark.unvouched_start_count()
+  return attributes.trust_mark().unconfirmed_start_count() == mark.unconfirmed_start_count()
              ? wire::REPLICA_TRUST_CONFIRMED
              : wire::REPLICA_TRUST_UNCONFIRMED;
 }

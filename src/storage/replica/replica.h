@@ -35,7 +35,7 @@ class Replica {
   // Must precede the loss of acknowledged state. The replica does not vote until it is confirmed.
   void quarantine(std::string_view cause);
   // The next set_membership stores it. An empty mark is trusted only by a shard whose generation and
-  // unvouched_start_count are 0.
+  // unconfirmed_start_count are 0.
   void set_trust_mark(const TrustMark& mark);
 
   // A change of either value displaces the holder. Precondition: epoch >= get_promised_epoch().

@@ -164,8 +164,8 @@ Result<wire::LogStatus> ConsensusService::admit_append(const wire::AppendRequest
     return apply_unfenced_records(LogId(request.log_id()), std::move(records));
   }
   // A rollback may have erased the promise that would reject this sender.
-  if (replica.get_trust() != wire::REPLICA_TRUST_CONFIRMED && request.has_vouched_start_id() &&
-      request.vouched_start_id() != context_.history.get_start_id()) {
+  if (replica.get_trust() != wire::REPLICA_TRUST_CONFIRMED && request.has_confirmed_start_id() &&
+      request.confirmed_start_id() != context_.history.get_start_id()) {
     return wire::LOG_STATUS_UNCONFIRMED;
   }
   replica.promise_epoch(Epoch(request.epoch()), request.holder());

@@ -58,7 +58,7 @@ class ForgottenMembershipTest : public testing::Test, protected ReplicationClust
     *request.mutable_holder() = probe.state().holder();
     *request.mutable_previous() = probe.state().last();
     request.set_commit_sequence(commit_sequence);
-    request.set_vouched_start_id(probe.stamp().start_id());
+    request.set_confirmed_start_id(probe.stamp().start_id());
     const repair::ReplicaCaller caller(storage.get_admin_pool(), get_data_log());
     const auto reply =
         storage.get_admin_node().run(caller.call(storage.get_server(0), wire::kAppend, request));

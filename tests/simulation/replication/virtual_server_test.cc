@@ -53,7 +53,7 @@ class VirtualServerTest : public AttachedGroupTest {
     wire::LogLayout& log = *list_logs()[1];
     return storage.get_admin_node().run(repair::replace_member(
         storage.get_admin_pool(), log, ServerId(storage.get_server(1).server_id()), storage.get_server(3),
-        create_membership_store(log), /*salvage_sectors=*/nullptr, std::move(read_evidence)));
+        create_membership_store(log), /*recover_sectors=*/nullptr, std::move(read_evidence)));
   }
   static repair::ReadEvidence create_owner_evidence(const wire::LogPosition& end) {
     return [end](wire::LogLayout /*log*/) -> Task<wire::QuorumEvidence> {

@@ -1,4 +1,4 @@
-// Salvage of extents that an earlier release stored without their epochs.
+// Recovery of extents that an earlier release stored without their epochs.
 
 #include "tests/simulation/storage/copy_verification_test.h"
 

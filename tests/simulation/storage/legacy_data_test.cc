@@ -220,7 +220,7 @@ TEST_F(LegacyDataTest, SalvageThatReadsDataCopiesOnlyBlocksWithTheStoredChecksum
   corrupt_block(0, kFlushedWrite);
   corrupt_block(0, get_write(1));
   upgrade_servers({0, 1});
-  ASSERT_OK(admin.run(repair::ReplicaCaller(pool, log).salvage_lost_extents(
+  ASSERT_OK(admin.run(repair::ReplicaCaller(pool, log).recover_lost_extents(
       storage.get_server(0), storage.get_server(1), /*should_read_data=*/true)));
   storage.get_node(1).kill();
   wire::ReadPageRequest request;

@@ -38,7 +38,7 @@ TEST(ReleasedNumbersTest, RemovedFieldsStayReserved) {
 }
 
 TEST(ReleasedNumbersTest, MethodsKeepTheirIds) {
-  EXPECT_EQ(wire::kSalvage.id, 123);
+  EXPECT_EQ(wire::kRecoverSectors.id, 123);
   EXPECT_EQ(wire::kMeasureLink.id, 309);
 }
 

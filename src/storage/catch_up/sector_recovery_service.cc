@@ -1,4 +1,4 @@
-#include "storage/catch_up/salvage_service.h"
+#include "storage/catch_up/sector_recovery_service.h"
 
 #include "base/common/log.h"
 #include "base/common/ranges.h"
@@ -12,7 +12,7 @@ namespace handoff::storage {
 namespace {
 
 // A request starts no page or extent after this time.
-constexpr Duration kMaxSalvageRequestDuration = 1s;
+constexpr Duration kMaxSectorRecoveryDuration = 1s;
 
 // Returns the parts of `page` that are intact, have the sequence of `lost`, and satisfy is_selected.
 engine::ExtentData select_version(const engine::ExtentData& page, const engine::VersionedExtent& lost,
@@ -34,9 +34,9 @@ engine::ExtentData select_version(const engine::ExtentData& page, const engine::
 }
 
 // Reads one export of the source, which begins at the first lost extent.
-class Salvage {
+class SectorRecovery {
  public:
-  Salvage(ShardContext& context, const Replica& replica, const wire::SalvageRequest& request)
+  SectorRecovery(ShardContext& context, const Replica& replica, const wire::RecoverSectorsRequest& request)
       : context_(context),
         replica_(replica),
         export_(context, replica.get_log_id(), request.source(), wire::TRAFFIC_CLASS_REPAIR),
@@ -189,7 +189,8 @@ bool has_lost_tail_extent(const engine::LogState& log) {
 
 }  // namespace
 
-Task<Result<wire::SalvageResponse>> SalvageService::handle_salvage(const wire::SalvageRequest& request) {
+Task<Result<wire::RecoverSectorsResponse>> SectorRecoveryService::handle_sector_recovery(
+    const wire::RecoverSectorsRequest& request) {
   CO_RETURN_IF_ERROR(wire::validate_server(request.source()));
   const bool has_range = request.length() > 0;
   CO_RETURN_IF_ERROR(wire::validate_range({request.offset(), has_range ? request.length() : kSectorSize}));
@@ -202,11 +203,11 @@ Task<Result<wire::SalvageResponse>> SalvageService::handle_salvage(const wire::S
     co_return make_error(ErrorCode::kUnavailable,
                          "the replica cannot tell yet which sectors it has lost: log_id={}", log_id);
   }
-  Salvage salvage(context_, *replica, request);
+  SectorRecovery sector_recovery(context_, *replica, request);
   Result<> result;
   uint64_t offset = request.offset();
   const uint64_t end_offset = has_range ? offset + request.length() : kMaxDiskSize;
-  const TimePoint deadline = get_time() + kMaxSalvageRequestDuration;
+  const TimePoint deadline = get_time() + kMaxSectorRecoveryDuration;
   do {
     const engine::PageQuery query{.range = make_range(offset, end_offset),
                                   .max_data_size = has_range ? wire::kMaxRecordPayloadSize : 0};
@@ -214,17 +215,17 @@ Task<Result<wire::SalvageResponse>> SalvageService::handle_salvage(const wire::S
     const auto lost = std::ranges::find(page.data.extents, ExtentKind::kLost, &engine::VersionedExtent::kind);
     offset = lost == page.data.extents.end() ? page.next_offset : lost->range.end();
     if (lost != page.data.extents.end()) {
-      result = co_await salvage.restore_extent(*lost, page.corrupt_blocks);
+      result = co_await sector_recovery.restore_extent(*lost, page.corrupt_blocks);
       // The other members then copy it from this one.
       scrubber_.schedule_repair(log_id, lost->range);
     }
   } while (result && offset < end_offset && get_time() < deadline);
-  co_await salvage.end_export();
+  co_await sector_recovery.end_export();
   CO_RETURN_IF_ERROR(result);
-  wire::SalvageResponse response;
+  wire::RecoverSectorsResponse response;
   response.set_next_offset(offset);
-  response.mutable_skipped_ranges()->Add(salvage.get_skipped_ranges().begin(),
-                                         salvage.get_skipped_ranges().end());
+  response.mutable_skipped_ranges()->Add(sector_recovery.get_skipped_ranges().begin(),
+                                         sector_recovery.get_skipped_ranges().end());
   co_return response;
 }
 

@@ -5,12 +5,13 @@
 namespace handoff::storage {
 
 // Replaces a member's lost extents with the copies of another replica, before that is removed or emptied.
-class SalvageService {
+class SectorRecoveryService {
  public:
-  SalvageService(ShardContext& context, ReplicaTable& replicas, Scrubber& scrubber)
+  SectorRecoveryService(ShardContext& context, ReplicaTable& replicas, Scrubber& scrubber)
       : context_(context), replicas_(replicas), scrubber_(scrubber) {}
 
-  Task<Result<wire::SalvageResponse>> handle_salvage(const wire::SalvageRequest& request);
+  Task<Result<wire::RecoverSectorsResponse>> handle_sector_recovery(
+      const wire::RecoverSectorsRequest& request);
 
  private:
   ShardContext& context_;
