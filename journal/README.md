@@ -56,6 +56,7 @@ Add each new entry to this index. The grouping is model-labelled.
 ### QEMU and libvirt
 
 - [Carrying guest RAM](decisions/qemu-memory-stream.md)
+- [Keeping the guarantees of one relayed stream with several channels](decisions/multifd-guarantees.md)
 - [Freezes and convergence under emulation](decisions/qemu-freezes.md)
 - [The lifetime of a QEMU process](decisions/qemu-process-lifetime.md)
 - [A guest's write cache mode across a migration](decisions/qemu-write-cache.md)

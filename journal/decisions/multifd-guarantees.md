@@ -1,8 +1,8 @@
 # Keeping the guarantees of one relayed stream with several channels
 
 **Problem.** [The memory channels](qemu-memory-stream.md#channels-on-transfer-threads) replaced one relayed socket pair, and dropped QEMU's wait in
-`pre-switchover`. Three fixes relied on those: [paused-stream-freezes-guest](paused-stream-freezes-guest.md),
-[abort-reboots-suspended-guest](abort-reboots-suspended-guest.md) and [stalled-host-directory](stalled-host-directory.md).
+`pre-switchover`. Three fixes relied on those: [paused-stream-freezes-guest](../bugs/qemu/paused-stream-freezes-guest.md),
+[abort-reboots-suspended-guest](../bugs/qemu/abort-reboots-suspended-guest.md) and [stalled-host-directory](../bugs/host/stalled-host-directory.md).
 
 ## The wait in `pre-switchover` is back
 
