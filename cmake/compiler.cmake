@@ -29,7 +29,7 @@ endif()
 
 option(HANDOFF_FUZZ "Add libFuzzer's coverage instrumentation and build the targets in tests/fuzz" OFF)
 if(HANDOFF_FUZZ)
-  # Only edge counters, because the ASan tests share this build (journal/fuzzing.md).
+  # Only edge counters, because the ASan tests share this build (journal/decisions/fuzzing.md).
   add_compile_options(-fsanitize=fuzzer-no-link -fno-sanitize-coverage=trace-cmp,indirect-calls,stack-depth)
   add_link_options(-fsanitize=fuzzer-no-link)
 endif()

@@ -9,7 +9,7 @@ namespace handoff::replication {
 
 // Sends a record's payload to one replica, which copies it to the others. The record's appends wait for that,
 // and then name the payload instead of carrying it. After any failure they carry it as usual.
-// journal/payload-forwarding.md has the measurements.
+// journal/decisions/payload-forwarding.md has the measurements.
 class PayloadForwarder {
  public:
   // on_progress is called when the appends of a record no longer have to wait.

@@ -12,7 +12,7 @@ namespace handoff::security {
 
 // The TLS_AES_128_GCM_SHA256 key of one direction of a connection, and its record sequence number (RFC 8446,
 // sections 5.3 and 7.3). OpenSSL derives the key. The cipher is that of Intel's multi-buffer library, which
-// is four times faster than OpenSSL 3.0's; journal/tls-record-layer.md has the measurements.
+// is four times faster than OpenSSL 3.0's; journal/decisions/tls-record-layer.md has the measurements.
 class TrafficKey {
  public:
   using Secret = std::array<unsigned char, 32>;

@@ -7,7 +7,7 @@ namespace handoff::uring {
 
 // Waits for an event loop's next event. While small events follow each other closely and no other thread
 // needs the CPU, it polls before it sleeps, which saves the event's sender and this thread a wake-up.
-// journal/busy-polling.md has the measurements.
+// journal/decisions/busy-polling.md has the measurements.
 class BusyPoller {
  public:
   // With a max_poll_duration of 0 it never polls.

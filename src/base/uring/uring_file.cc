@@ -96,7 +96,7 @@ Task<Result<>> sync_file(SharedFile file) {
 }
 
 // Not through the ring, which starts no second kernel worker while one is running: the writes that need a
-// worker would wait for the whole allocation (journal/large-shards.md).
+// worker would wait for the whole allocation (journal/decisions/large-shards.md).
 Task<Result<>> allocate_space(SharedFile file, uint64_t size) {
   if (size == 0) {
     co_return {};

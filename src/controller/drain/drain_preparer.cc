@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kRequestInterval = 500ms;
 // The logs that write back concurrently are spread at random, so fewer leave some servers idle, and more
-// delay the first RAM copies. journal/wave-scheduling.md has the measurements.
+// delay the first RAM copies. journal/decisions/wave-scheduling.md has the measurements.
 constexpr size_t kSlotsPerServer = 8;
 // A host with less is about to leave its share of storage to the others.
 constexpr uint64_t kMinCompetingDirtyBytes = 8 * kMiB;

@@ -10,7 +10,7 @@
 namespace handoff::controller {
 namespace {
 
-// Scores are in units of VMs. journal/vm-placement.md has the measurements behind the bonus.
+// Scores are in units of VMs. journal/decisions/vm-placement.md has the measurements behind the bonus.
 constexpr double kImageAffinityBonus = 2.5;
 constexpr double kFullMemoryScore = 64;
 

@@ -28,7 +28,7 @@ struct MigrationLimit {
 inline constexpr MigrationLimit kDefaultMigrationLimit{.max_total = 32, .max_busy = 8};
 
 // Each source adds one migration in this interval, which spreads the starts and the pauses of a wave.
-// journal/drain-scheduling.md has the measurements.
+// journal/decisions/drain-scheduling.md has the measurements.
 inline Duration get_window_growth_interval(int64_t source_count) {
   return std::min<Duration>(source_count * 10ms, 50ms);
 }

@@ -11,7 +11,7 @@
 namespace handoff::storage {
 
 // The leases of one shard: one expiry time for each holder, and the changes that the holder has not yet
-// acknowledged. It is not durable (journal/lease-generations.md) and has no timer.
+// acknowledged. It is not durable (journal/decisions/lease-generations.md) and has no timer.
 class LeaseTable {
  public:
   // A holder with more unacknowledged changes is told that all logs changed.

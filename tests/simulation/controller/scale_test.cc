@@ -75,7 +75,7 @@ TEST_P(ScaleTest, GroupCommitsWritesAndWritesNothingForIdleHosts) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Small, ScaleTest, testing::Values(40));
-// Run these with --gtest_also_run_disabled_tests. journal/controller-state.md has the figures.
+// Run these with --gtest_also_run_disabled_tests. journal/decisions/controller-state.md has the figures.
 INSTANTIATE_TEST_SUITE_P(DISABLED_Large, ScaleTest, testing::Values(400, 2000));
 
 }  // namespace

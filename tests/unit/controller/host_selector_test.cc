@@ -7,7 +7,7 @@
 namespace handoff::controller {
 namespace {
 
-// The rules of docs/concepts/controller.md, applied to every host.
+// The rules of docs/concepts/placement.md, applied to every host.
 Result<std::string> select_by_brute_force(const HostMap& hosts, const PlacementPolicy& policy,
                                           const ResourceRequest& demand, PlacementHints hints) {
   std::set<std::tuple<int, bool, bool, bool, bool, int, double, std::string>> ranks;

@@ -22,7 +22,7 @@ Result<> check_freeze_fits(const wire::VmSpec& spec, Duration pause_deadline);
 // See QemuSupport.needs_memory_padding.
 bool needs_memory_padding(uint64_t qemu_major_version);
 // Returns whether QEMU loses writes of the running guest after each synchronization of its dirty bitmap but
-// the first. The guest must then stop at the end of the first pass. See journal/qemu-memory-stream.md.
+// the first. The guest must then stop after the first pass. See journal/decisions/qemu-memory-stream.md.
 bool needs_single_pass(const wire::QemuMachine& machine, uint64_t qemu_major_version);
 
 }  // namespace handoff::qemu

@@ -10,7 +10,7 @@ namespace handoff::engine {
 
 // What a durable write costs on one device: latency = fixed cost + size / bandwidth. The bandwidth is that of
 // one shard beside the others, so the batches of all shards together occupy the device for the transfer time.
-// Thread-safe: the engines of a server share one. journal/device-model.md has the measurements.
+// Thread-safe: the engines of a server share one. journal/decisions/device-model.md has the measurements.
 class DeviceModel {
  public:
   // Counts as in flight until its destruction.

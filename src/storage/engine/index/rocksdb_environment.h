@@ -12,7 +12,8 @@ namespace handoff::engine {
 Result<> convert_status(const rocksdb::Status& status);
 
 // The file system, log and error state of one database. It keeps RocksDB's error recovery from ever running,
-// because that of version 7.8 can abort, or delete the only valid MANIFEST (journal/rocksdb-version.md):
+// because that of version 7.8 can abort, or delete the only valid MANIFEST
+// (journal/decisions/rocksdb-version.md):
 // - a file operation that lacks space or a file descriptor blocks until it succeeds;
 // - any other error is permanent, and no file is deleted after it.
 // Every method is thread-safe. The object must outlive the database.
