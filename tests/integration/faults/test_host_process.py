@@ -21,6 +21,9 @@ from harness.polling import wait_until
 from harness.programs import get_program_path, run_program
 from harness.qemu import OBSERVED_QEMU, list_qemu_processes
 
+# Of unlink and unlinkat on x86-64.
+UNLINK_SYSTEM_CALL_NUMBERS = ("87", "263")
+
 
 def start_cluster(make_cluster, shard_count=2):
     return make_cluster().start("--hosts", 2, "--host-option", f"qemu-program={OBSERVED_QEMU}",
@@ -241,6 +244,14 @@ def test_a_stalled_directory_blocks_no_migration_and_no_disk(mounted_host):
     assert cluster.run_json("vm", "show", "idle")["restart_count"] == 0
 
 
+def is_blocked_in_unlink(pid):
+    for path in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(OSError):
+            if (path / "syscall").read_text().split()[0] in UNLINK_SYSTEM_CALL_NUMBERS:
+                return True
+    return False
+
+
 def test_a_stalled_directory_blocks_no_disk_while_a_domain_gets_one_or_leaves(mounted_libvirt_host,
                                                                               scratch_directory):
     cluster, file_system = mounted_libvirt_host
@@ -248,12 +259,12 @@ def test_a_stalled_directory_blocks_no_disk_while_a_domain_gets_one_or_leaves(mo
     guest.adopt()
     export = connect_to_export(cluster.attach_new_disk("data"))
     cluster.run_json("disk", "create", "added", "--size", "1M")
-    initial_epoch = guest.get_vm()["epoch"]
+    host_pid = cluster.get_nodes()["host-0"]["pid"]
     with concurrent.futures.ThreadPoolExecutor() as executor:
         # The first disk makes the host remove a file, and start the supervisor.
         with file_system.stall_writes():
             addition = executor.submit(cluster.run_json, "vm", "attach-disk", "linux", "added")
-            wait_until(lambda: guest.get_vm()["epoch"] > initial_epoch, "the host has replaced the disks")
+            wait_until(lambda: is_blocked_in_unlink(host_pid), "a thread of the host waits for the directory")
             write_flushed_data(export, 4096)
             assert not addition.done()
         addition.result()
