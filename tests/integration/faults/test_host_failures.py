@@ -161,6 +161,8 @@ def test_memory_and_descriptors_stay_constant_over_1000_failed_migrations(make_c
             usages.append(get_resource_usage(pid))
     # The catalog's writes make the servers grow in steps of about 3.5 MiB. A leak shows in most intervals.
     server_pids = {node["pid"] for node in nodes.values() if node["role"] == "storage"}
+    print("RssAnon in KiB:", {name: [usage[0] for usage in samples.get(node["pid"], [])]
+                              for name, node in nodes.items()})
     for pid, usages in samples.items():
         memory_kib, descriptor_counts = zip(*usages)
         increments_kib = [after - before for before, after in itertools.pairwise(memory_kib)]

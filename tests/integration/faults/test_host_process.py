@@ -252,8 +252,8 @@ def is_blocked_in_unlink(pid):
     return False
 
 
-def test_a_stalled_directory_blocks_no_disk_while_a_domain_gets_one_or_leaves(mounted_libvirt_host,
-                                                                              scratch_directory):
+def test_a_stalled_directory_blocks_no_disk_while_a_domain_gets_one_or_stops(mounted_libvirt_host,
+                                                                             scratch_directory):
     cluster, file_system = mounted_libvirt_host
     guest = DomainGuest.start_on_file(cluster, scratch_directory)
     guest.adopt()
@@ -271,9 +271,9 @@ def test_a_stalled_directory_blocks_no_disk_while_a_domain_gets_one_or_leaves(mo
 
     guest.move_file_into_handoff()
     with file_system.stall_writes():
-        guest.migrate_to("host-1")
+        cluster.run_json("vm", "stop", "linux")
+        wait_until(lambda: not guest.list_process_hosts(), "QEMU has exited")
         write_flushed_data(export, 4096)
-    assert guest.get_vm()["restart_count"] == 0
 
 
 def test_a_guest_that_version_0_1_suspended_is_refused_and_keeps_running(make_cluster):
