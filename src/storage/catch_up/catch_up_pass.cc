@@ -14,6 +14,10 @@ namespace {
 
 constexpr Duration kDeviceTimeout = 30s;
 constexpr Duration kCursorSaveInterval = 2s;
+// The windows of the bulk classes yield to any standing queue, but a quarantined replica has no vote until
+// its copy ends. After the grace period, a pass to one uses the guest class whenever it is slower than this.
+constexpr double kMinQuarantinedBytesPerSecond = kMiB;
+constexpr Duration kMinRateGracePeriod = 1s;
 
 bool has_newer_version(const engine::ExtentData& page, Sequence sequence) {
   return std::ranges::any_of(page.extents, [&](const auto& extent) { return extent.sequence > sequence; });
@@ -150,13 +154,20 @@ engine::PageQuery CatchUpPass::make_query(uint64_t offset) const {
   return {make_range(offset, kMaxDiskSize), applied_sequence_};
 }
 
-Task<Result<>> CatchUpPass::start_chunks(wire::TrafficClass traffic_class, uint64_t max_cost,
+bool CatchUpPass::is_below_minimum_rate() const {
+  const double seconds = to_seconds(get_time() - start_time_ - kMinRateGracePeriod);
+  return replica_.is_quarantined() && static_cast<double>(cost_) < seconds * kMinQuarantinedBytesPerSecond;
+}
+
+Task<Result<>> CatchUpPass::start_chunks(wire::TrafficClass requested_class, uint64_t max_cost,
                                          TaskScope& scope) {
   while (status_ && next_offset_ < kMaxDiskSize && cost_ < max_cost) {
     if (replica_.is_tombstone()) {
       co_return make_error(ErrorCode::kNotFound, "replica was removed during the transfer: log_id={}",
                            replica_.get_log_id());
     }
+    const wire::TrafficClass traffic_class =
+        is_below_minimum_rate() ? wire::TRAFFIC_CLASS_GUEST : requested_class;
     const uint64_t max_data_size =
         std::min(get_window(export_, traffic_class).get_transfer_size(), wire::kMaxRecordPayloadSize);
     CO_ASSIGN_OR_RETURN(Chunk chunk, co_await find_next_chunk(traffic_class, max_data_size));

@@ -58,7 +58,8 @@ class CatchUpPass {
   bool is_ahead_of_replica(wire::Position position) const;
   // Selects the versions that the replica lacks, in a range that starts at `offset`.
   engine::PageQuery make_query(uint64_t offset) const;
-  Task<Result<>> start_chunks(wire::TrafficClass traffic_class, uint64_t max_cost, TaskScope& scope);
+  bool is_below_minimum_rate() const;
+  Task<Result<>> start_chunks(wire::TrafficClass requested_class, uint64_t max_cost, TaskScope& scope);
   // Returns the range from next_offset_ on that has about max_data_size of changed data, or less.
   Task<Result<Chunk>> find_next_chunk(wire::TrafficClass traffic_class, uint64_t max_data_size);
   // Reads from the first source.
@@ -101,6 +102,7 @@ class CatchUpPass {
   Condition chunk_ended_;
   // The first error of a chunk or of the cursor.
   Result<> status_;
+  const TimePoint start_time_ = get_time();
   uint64_t cost_ = 0;
   TaskScope scope_;
 };
