@@ -415,6 +415,7 @@ Add each new entry to this index. The grouping is model-labelled.
   [interrupted-import-blocks-recovery](bugs/repair/interrupted-import-blocks-recovery.md),
   [joint-membership-blocks-recovery](bugs/repair/joint-membership-blocks-recovery.md), [move-starves-behind-catch-ups](bugs/repair/move-starves-behind-catch-ups.md),
   [rebalance-delays-rebuild](bugs/repair/rebalance-delays-rebuild.md), [rebuild-on-slow-server](bugs/repair/rebuild-on-slow-server.md),
+  [reinstatement-on-slow-server](bugs/repair/reinstatement-on-slow-server.md),
   [rebuild-waits-for-catch-ups](bugs/repair/rebuild-waits-for-catch-ups.md), [recover-hides-corrupt-image](bugs/repair/recover-hides-corrupt-image.md),
   [slow-repair-starves-replacement](bugs/repair/slow-repair-starves-replacement.md)
 - **storage:** [raised-backlog-stalls-bystanders](bugs/storage/raised-backlog-stalls-bystanders.md)

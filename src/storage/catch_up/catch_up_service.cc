@@ -30,11 +30,13 @@ Task<Result<wire::LogResponse>> CatchUpService::handle_catch_up(const wire::Catc
     const bool was_running = running != transfers_.end();
     const bool has_same_source =
         was_running && running->second.request.source().server_id() == request.source().server_id();
-    // A learner that stays unverified compares all data in each transfer, which may outlast every request. For a
-    // quarantined replica, a successor would only delay the transfer that follows the new membership number.
+    // A learner that stays unverified compares all data in each transfer, which may outlast every request.
+    // For a quarantined replica, a successor would only delay the transfer that follows the new membership
+    // number.
     const Replica& replica = *replicas_.find_entry(log_id);
     const bool is_repeated_request =
-        has_same_source && (replica.is_quarantined() || (running->second.is_successor && !replica.is_member()));
+        has_same_source &&
+        (replica.is_quarantined() || (running->second.is_successor && !replica.is_member()));
     std::optional<Result<>> result = co_await get_or_start_transfer(request).wait_until(deadline);
     if (was_running && !is_repeated_request && result && (*result || !has_same_source)) {
       const Future<Result<>> successor = get_or_start_transfer(request);

@@ -138,6 +138,34 @@ class QuarantineTest : public StorageTest {
   wire::StorageReportResponse controller_response;
 };
 
+TEST_F(QuarantineTest, CatchUpOnAServerThatIsSlowerThanTheWriterCopiesOnePass) {
+  constexpr uint64_t kOverwrittenSize = 8 * kMiB;
+  first_host.replicate_record({2}, kRolledBackWrite);
+  simulation.run_for(10s);
+  roll_back_server();
+  ASSERT_TRUE(wait_for_status(wire::LOG_STATUS_QUARANTINED));
+  first_host.node.spawn([&](Runtime&) -> Task<> {
+    for (wire::Position last = kRolledBackWrite.get_position();; co_await sleep_for(100ms)) {
+      const TestWrite write{
+          last, Epoch(3), 1, {last.sequence * kMiB % kOverwrittenSize, kMiB}, last.sequence + 1};
+      for (const size_t index : {1, 2}) {
+        EXPECT_OK(co_await first_host.start_append(index, write));
+      }
+      last = write.get_position();
+    }
+  });
+  simulation.run_for(2s);
+  node.get_disk().get_options().bytes_per_second = kMiB;
+  const uint64_t initial_bytes = node.get_disk().get_statistics().written_bytes;
+  const repair::ReplicaReplies sources{
+      {storage.get_server(1), storage.probe_replica(1, LogId(log.log_id()))}};
+  EXPECT_OK(admin.run(repair::ReplicaCaller(pool, log).catch_up_replica(original, sources)));
+  simulation.run_for(20s);
+  EXPECT_THAT(node.get_disk().get_statistics().written_bytes - initial_bytes,
+              testing::AllOf(testing::Ge(kOverwrittenSize), testing::Lt(2 * kOverwrittenSize)));
+  first_host.node.kill();
+}
+
 TEST_F(QuarantineTest, WipedServerNeitherVotesNorDeniesData) {
   node.kill();
   node.get_disk().wipe();
