@@ -5,6 +5,7 @@ endif()
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_OPTIMIZE_DEPENDENCIES ON)
 if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release)
 endif()
@@ -21,7 +22,7 @@ set(HANDOFF_SANITIZE "" CACHE STRING "Value of -fsanitize=, such as address,unde
 if(HANDOFF_SANITIZE)
   add_compile_options(-O1 -fsanitize=${HANDOFF_SANITIZE} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${HANDOFF_SANITIZE})
-  # One translation unit for each target, whose files must therefore not share a name with internal linkage.
+  # One translation unit for each library, whose files must therefore not share a name with internal linkage.
   # journal/decisions/ci-duration.md has the gain.
   set(CMAKE_UNITY_BUILD ON)
   set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)

@@ -13,7 +13,7 @@ find_files -name '*.sh' -o -path ./.ci/run | xargs -0 shellcheck -x
 find_files -name '*.py' | xargs -0 /usr/bin/python3 -m flake8 --max-line-length 110
 find_files -name '*.py' -not -path './tests/*' |
   xargs -0 -r /usr/bin/python3 -m mypy --strict --ignore-missing-imports --cache-dir build/mypy-cache
-# Each translation unit of that build is a whole target, so the headers are parsed once for all of its files.
+# Each translation unit of that build has many source files, for which the headers are parsed once.
 run-clang-tidy-19 -p build-asan -quiet -config-file .clang-tidy -source-filter '(?!.*\.pb\.cc$)' |
   grep -v -e 'warnings\? generated' -e '^$'
 echo "Lint passed"
