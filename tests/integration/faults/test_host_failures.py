@@ -144,7 +144,7 @@ def test_memory_and_descriptors_stay_constant_over_1000_failed_migrations(make_c
                 list(executor.map(fail_migration, names))
 
     # By default, tcmalloc keeps up to 4 MiB of freed memory for each thread, which would look like a leak.
-    # So would the controller's histories, unless the first 100 migrations fill them.
+    # So would the controller's histories, unless the first migrations fill them.
     cluster = make_cluster().start("--controller-option", "max-finished-migrations=100",
                                    "--controller-option", "max-finished-commands=100",
                                    "--controller-option", "max-audit-events=100",
@@ -152,7 +152,9 @@ def test_memory_and_descriptors_stay_constant_over_1000_failed_migrations(make_c
     names = [f"vm-{index}" for index in range(5)]
     for name in names:
         cluster.create_workload_vm(name, disk_count=2, working_set="64K", initial_dirty="64K")
-    fail_migrations(100)
+    # These give the controller's buffer pool its huge page. The comparison connects the servers' shards.
+    fail_migrations(400)
+    cluster.wait_until_replicas_match()
     nodes = cluster.get_nodes()
     samples = {pid: [get_resource_usage(pid)] for pid in cluster.list_pids() - {nodes["etcd-0"]["pid"]}}
     for _ in range(10):
@@ -161,8 +163,7 @@ def test_memory_and_descriptors_stay_constant_over_1000_failed_migrations(make_c
             usages.append(get_resource_usage(pid))
     # The catalog's writes make the servers grow in steps of about 3.5 MiB. A leak shows in most intervals.
     server_pids = {node["pid"] for node in nodes.values() if node["role"] == "storage"}
-    print("RssAnon in KiB:", {name: [usage[0] for usage in samples.get(node["pid"], [])]
-                              for name, node in nodes.items()})
+    print("Usage:", {name: samples.get(node["pid"]) for name, node in nodes.items()})
     for pid, usages in samples.items():
         memory_kib, descriptor_counts = zip(*usages)
         increments_kib = [after - before for before, after in itertools.pairwise(memory_kib)]
