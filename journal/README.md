@@ -490,7 +490,8 @@ Add each new entry to this index. The grouping is model-labelled.
 - **host:** [sighup-ends-host](bugs/host/sighup-ends-host.md)
 - **import-export:** [export-needs-hard-links](bugs/import-export/export-needs-hard-links.md)
 - **migration:** [throttled-writes-extend-pause](bugs/migration/throttled-writes-extend-pause.md)
-- **qemu:** [abort-reboots-suspended-guest](bugs/qemu/abort-reboots-suspended-guest.md),
+- **qemu:** [abort-after-final-pass-restarts-suspended-guest](bugs/qemu/abort-after-final-pass-restarts-suspended-guest.md),
+  [abort-reboots-suspended-guest](bugs/qemu/abort-reboots-suspended-guest.md),
   [cancellation-at-the-stop-hangs-guest](bugs/qemu/cancellation-at-the-stop-hangs-guest.md),
   [cleanup-freezes-reading-old-guest](bugs/qemu/cleanup-freezes-reading-old-guest.md),
   [emulated-migration-loses-ram-writes](bugs/qemu/emulated-migration-loses-ram-writes.md),

@@ -14,6 +14,9 @@ waits for the lease. The marker alone was rejected: `cluster down` removes that 
 
 So that the search cannot kill the guests of a running host, a daemon is refused while another one [uses that path](second-host-kills-guests-after-rename.md).
 
+The search omits adopted domains. It killed a released one that `handoff` had booted, because only a file in that directory told it from an orphan.
+`clean-stop` names the process of a domain with a `handoff` disk. If that file is lost too, the supervisor stops the guest at the end of its lease, and nothing kills it.
+
 **Failed attempt.** The first fix stored the process ID in `clean-stop`, which earlier releases do not. With their programs before the stop, the
 script still showed two copies, in 17 of 20 s after `3101ec1` and 19 after `656959e`. That kill also needed two free descriptors.
 

@@ -92,20 +92,48 @@ def test_virsh_destroy_stops_the_vm_during_a_restart_of_its_host(cluster, tmp_pa
     assert_stops_without_restart(guest)
 
 
-def test_a_domain_adopted_while_running_is_killed_if_its_socket_directory_is_removed(cluster, tmp_path):
-    guest = VirshGuest.start_on_file(cluster, tmp_path)
-    guest.adopt()
-    guest.move_file_into_handoff()
-    [pid] = guest.source.list_qemu_pids()
+def restart_host_without_socket_directory(cluster, signal_number=signal.SIGTERM):
     socket_directory = cluster.find_socket_directory("host-0")
-    cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
+    cluster.kill_nodes("host-0", signal_number=signal_number)
     shutil.rmtree(socket_directory)
     cluster.start()
+
+
+@pytest.mark.parametrize("is_booted_by_handoff", [False, True])
+def test_a_domain_with_a_disk_is_killed_if_its_socket_directory_is_removed(cluster, tmp_path,
+                                                                           is_booted_by_handoff):
+    if is_booted_by_handoff:
+        guest = VirshGuest.start_on_handoff_disks(cluster, tmp_path)
+    else:
+        guest = VirshGuest.start_on_file(cluster, tmp_path)
+        guest.adopt()
+        guest.move_file_into_handoff()
+    [pid] = guest.source.list_qemu_pids()
+    restart_host_without_socket_directory(cluster)
     wait_until(lambda: pid not in guest.source.list_qemu_pids() or guest.destination.list_qemu_pids(),
                "the guest is killed or restarted")
     assert pid not in guest.source.list_qemu_pids()
     guest.wait_for_boot()
     assert len(guest.list_process_hosts()) == 1
+
+
+@pytest.mark.parametrize("state", ["graceful", "crash", "released"])
+def test_a_domain_without_a_disk_survives_the_removal_of_its_socket_directory(cluster, tmp_path, state):
+    guest = VirshGuest.define_on_file(cluster, tmp_path)
+    guest.adopt()
+    cluster.run_json("vm", "start", "linux", "--host", "host-0")
+    guest.wait_for_boot()
+    pids = guest.source.list_qemu_pids()
+    if state == "released":
+        cluster.run_json("vm", "release", "linux")
+    restart_host_without_socket_directory(cluster, signal.SIGKILL if state == "crash" else signal.SIGTERM)
+    guest.wait_for_progress()
+    if state == "released":
+        guest.adopt()
+    cluster.run_json("disk", "create", "data", "--size", "1M")
+    cluster.wait_for_success("vm", "attach-disk", "linux", "data", "--target", "vdb")
+    guest.assert_runs_on_source()
+    assert guest.source.list_qemu_pids() == pids
 
 
 def test_a_start_uses_the_definition_that_an_offline_migration_has_moved(cluster, tmp_path):

@@ -8,6 +8,7 @@ import subprocess
 from pathlib import Path
 
 from harness.domain import DomainGuest, start_libvirt_cluster
+from harness.libvirt import DEFAULT_VERSION
 from harness.polling import wait_until
 from harness.programs import COMMAND_TIMEOUT_SECONDS, get_program_path
 from harness.qemu import QemuGuest
@@ -44,8 +45,9 @@ def relay_socket(listen_path, target_path):
             listen_path.unlink(missing_ok=True)
 
 
-def start_virsh_cluster(cluster, make_libvirtd, *arguments, qemu_user="root", **run_options):
-    libvirtds = [make_libvirtd(host, qemu_user=qemu_user) for host in HOSTS]
+def start_virsh_cluster(cluster, make_libvirtd, *arguments, qemu_user="root", version=DEFAULT_VERSION,
+                        **run_options):
+    libvirtds = [make_libvirtd(host, qemu_user=qemu_user, version=version) for host in HOSTS]
     start_libvirt_cluster(cluster, libvirtds, *arguments, **run_options)
     for libvirtd in libvirtds:
         libvirtd.hook_path = install_hook(libvirtd, cluster)

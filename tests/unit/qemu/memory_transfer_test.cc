@@ -22,7 +22,7 @@ class MemoryTransferTest : public testing::Test {
       transfer_ = std::make_unique<MemoryTransfer>(
           monitor_, meter_, runtime.get_network().listen("unix:/memory").value(),
           hypervisor::PrecopyOptions{.memory_link = link_, .pause_deadline = 250ms, .converge_timeout = 1min},
-          is_single_pass);
+          is_single_pass, /*qemu_major_version=*/10);
       tasks_.spawn(serve_commands());
       tasks_.spawn([this]() -> Task<> { result_ = co_await transfer_->copy_memory({}, 1min); });
       co_return;

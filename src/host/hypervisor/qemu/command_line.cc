@@ -74,6 +74,8 @@ std::string format_cpu_topology(const wire::VmSpec& spec) {
              : fmt::format("{0},maxcpus={1},sockets={1}", spec.vcpu_count(), max_count);
 }
 
+std::string format_console_prefix() { return fmt::format("ringbuf,id={},", kConsoleDevice); }
+
 }  // namespace
 
 std::string get_node_name(size_t disk_index) { return fmt::format("disk{}", disk_index); }
@@ -100,7 +102,7 @@ Result<Arguments> make_common_arguments(const hypervisor::VmConfig& config,
   const std::string log_option =
       spec.qemu().uses_libvirt() ? ",logfile=" + escape_commas(directory.get_console_log_path()) : "";
   add_option(arguments, "-chardev",
-             fmt::format("ringbuf,id={},size={}{}", kConsoleDevice, kConsoleSize, log_option));
+             fmt::format("{}size={}{}", format_console_prefix(), kConsoleSize, log_option));
   add_option(arguments, "-serial", fmt::format("chardev:{}", kConsoleDevice));
   const wire::QemuBoot& boot = spec.qemu().machine().boot();
   if (boot.host_cpu_digest() == 0) {
@@ -130,6 +132,12 @@ Result<Arguments> make_common_arguments(const hypervisor::VmConfig& config,
     add_option(arguments, "-incoming", "defer");
   }
   return arguments;
+}
+
+bool has_common_arguments(const Arguments& arguments) {
+  return std::ranges::any_of(arguments, [prefix = format_console_prefix()](const std::string& argument) {
+    return argument.starts_with(prefix);
+  });
 }
 
 Result<Arguments> make_command_line(const Options& options, const hypervisor::VmConfig& config,

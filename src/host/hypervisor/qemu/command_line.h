@@ -19,6 +19,9 @@ std::string get_node_name(size_t disk_index);
 Result<std::vector<std::string>> make_common_arguments(const hypervisor::VmConfig& config,
                                                        const InstanceDirectory& directory, bool is_incoming);
 
+// Whether a command line has those arguments. That of an adopted domain does not.
+bool has_common_arguments(const std::vector<std::string>& arguments);
+
 // Returns the command line of a QEMU whose guest is stopped, or kInvalidArgument for a bad config.spec.
 // The process must inherit tap_descriptors, one for each network device.
 Result<std::vector<std::string>> make_command_line(const Options& options, const hypervisor::VmConfig& config,

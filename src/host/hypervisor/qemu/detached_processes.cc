@@ -6,16 +6,17 @@
 
 #include "base/common/log.h"
 #include "base/process/process_list.h"
+#include "host/hypervisor/qemu/command_line.h"
 #include "host/hypervisor/qemu/instance_directory.h"
 
 namespace handoff::qemu {
 namespace {
 
-// Returns an empty string for a process that has no instance directory.
+// Returns an empty string for a process that has no instance directory, and for an adopted domain.
 Result<std::string> read_instance_path(pid_t pid) {
   ASSIGN_OR_RETURN(const std::vector<std::string> arguments, uring::read_process_arguments(pid));
   const auto option = std::ranges::find(arguments, "-pidfile");
-  if (arguments.end() - option < 2) {
+  if (arguments.end() - option < 2 || !has_common_arguments(arguments)) {
     return "";
   }
   const InstanceDirectory instance{std::filesystem::path(option[1]).parent_path()};
@@ -57,8 +58,7 @@ Result<> DetachedProcesses::open_or_kill_processes(const std::string& directory,
   for (const pid_t pid : pids) {
     ASSIGN_OR_RETURN(const std::string path, read_instance_path(pid));
     if (!path.empty() && !processes_.contains(path) &&
-        (instance_paths.contains(path) || is_in_directory(pid, path, directory)) &&
-        !InstanceDirectory{path}.is_unsupervised()) {
+        (instance_paths.contains(path) || is_in_directory(pid, path, directory))) {
       RETURN_IF_ERROR(kill_process(pid, path));
     }
   }

@@ -84,9 +84,9 @@ Task<Result<>> QemuVm::precopy_memory(hypervisor::PrecopyOptions options) {
     listener.reset();
   }
   interruptions_ = options.interruptions;
-  transfer_ =
-      std::make_unique<MemoryTransfer>(monitor_, meter_, std::move(listener), std::move(options),
-                                       needs_single_pass(config_.spec.qemu().machine(), version_.first));
+  transfer_ = std::make_unique<MemoryTransfer>(
+      monitor_, meter_, std::move(listener), std::move(options),
+      needs_single_pass(config_.spec.qemu().machine(), version_.first), version_.first);
   co_return {};
 }
 
@@ -196,7 +196,7 @@ Task<Result<>> QemuVm::resume_outgoing() {
     tasks_.spawn(unblock_libvirt_job());
   }
   if (is_external) {
-    monitor_.send_out_of_band("yank", {{"instances", Json::array({{{"type", "migration"}}})}});
+    transfer_->yank_channels();
   }
   // If migrate_cancel interrupts the final pass, QEMU 7.2 can resume the guest with inactive disks, and
   // aborts at its next write. Closing the channels makes that pass fail, which reactivates them.

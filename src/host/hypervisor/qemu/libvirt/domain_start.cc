@@ -211,6 +211,10 @@ Task<Result<std::unique_ptr<DomainVm>>> reattach_domain(const DriverContext& con
   const InstanceDirectory directory{state.instance_directory()};
   if (const auto process = directory.find_process();
       !process && process.error().code == ErrorCode::kNotFound) {
+    // The domain may still run. boot_domain then takes it over, as after a crash of the daemon.
+    if (config.disks.empty() && !directory.is_unsupervised()) {
+      co_return make_error(ErrorCode::kNotFound, "the domain's files in {} were removed", directory.path);
+    }
     // Only libvirt knows whether the guest has crashed or was stopped. Without a descriptor, commands fail.
     auto vm = std::make_unique<DomainVm>(
         context, std::move(config), std::make_unique<Process>(directory),

@@ -18,6 +18,12 @@ constexpr Duration kMinTimerSynchronizationAge = 4s;
 constexpr Duration kMinBlockedFreezeDuration = 30ms;
 // QEMU cannot pause a copy, and 0 is unlimited.
 constexpr uint64_t kHeldBytesPerSecond = 64 * kKiB;
+// From this version on, `cont` restores the run state suspended.
+constexpr uint64_t kSuspendedMigrationMajorVersion = 9;
+
+Failure make_suspension_error() {
+  return make_error(ErrorCode::kFailedPrecondition, "the guest suspended itself during the memory copy");
+}
 
 hypervisor::MemorySample parse_sample(const Json& status, const wire::MemoryUsage& usage) {
   const uint64_t page_size = get_integer(status, "/ram/page-size");
@@ -86,12 +92,14 @@ Task<Result<bool>> query_capability(QmpClient& monitor, std::string name) {
 }
 
 MemoryTransfer::MemoryTransfer(QmpClient& monitor, MemoryMeter& meter, std::unique_ptr<Listener> listener,
-                               hypervisor::PrecopyOptions options, bool is_single_pass)
+                               hypervisor::PrecopyOptions options, bool is_single_pass,
+                               uint64_t qemu_major_version)
     : monitor_(monitor),
       meter_(meter),
       listener_(std::move(listener)),
       options_(std::move(options)),
-      is_single_pass_(is_single_pass) {
+      is_single_pass_(is_single_pass),
+      qemu_major_version_(qemu_major_version) {
   measurements_.spawn(meter_.measure_periodically(kCopyMeasurementInterval));
 }
 
@@ -186,9 +194,7 @@ void MemoryTransfer::handle_event(const Json& event) {
                    "QEMU did not stop the guest after one pass, so its copy of the RAM may lack writes; boot "
                    "the guest under QEMU 9.0 or later, or with accelerator kvm"));
   } else if (name == "SUSPEND") {
-    // After a final pass, QEMU 10 crashes if it resumes such a guest, and QEMU 7.2 never starts it.
-    completed_.set_value(
-        make_error(ErrorCode::kFailedPrecondition, "the guest suspended itself during the memory copy"));
+    handle_suspension();
   } else if (status == "pre-switchover") {
     switchover_reached_.set_value(true);
   } else if (status == "setup") {
@@ -197,11 +203,35 @@ void MemoryTransfer::handle_event(const Json& event) {
     activated_.set_value(true);
   } else if (status == "completed") {
     completed_.set_value({});
+  } else if (status == "failed" && has_guest_suspended_) {
+    completed_.set_value(make_suspension_error());
   } else if (status == "failed" || status == "cancelled") {
     const std::optional<Error> error = options_.memory_link->get_error();
     completed_.set_value(make_error(ErrorCode::kUnavailable, "QEMU's memory transfer ended as {}{}", status,
                                     error ? ": " + error->message : ""));
   }
+}
+
+void MemoryTransfer::yank_channels() {
+  monitor_.send_out_of_band("yank", {{"instances", Json::array({{{"type", "migration"}}})}});
+}
+
+// After a final pass, QEMU 10 crashes if it resumes a suspended guest, and QEMU 7.2 never starts it.
+// libvirt starts that pass by itself. If it completes under QEMU 10, only the destination can run the guest.
+void MemoryTransfer::handle_suspension() {
+  has_guest_suspended_ = true;
+  if (!is_external() || qemu_major_version_ < kSuspendedMigrationMajorVersion) {
+    completed_.set_value(make_suspension_error());
+    return;
+  }
+  yank_channels();
+  tasks_.spawn([this]() -> Task<> {
+    // The events that QEMU has sent so far precede the response.
+    std::ignore = co_await monitor_.execute_command("query-status", Json::object(), kNoCommandTimeout);
+    if (!stop_time_.is_ready()) {
+      completed_.set_value(make_suspension_error());
+    }
+  });
 }
 
 // QEMU's global lock, which its monitor needs, also blocks the guest's timers, interrupts and devices.

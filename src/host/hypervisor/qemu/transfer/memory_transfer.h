@@ -17,7 +17,7 @@ Task<Result<bool>> query_capability(QmpClient& monitor, std::string name);
 class MemoryTransfer {
  public:
   MemoryTransfer(QmpClient& monitor, MemoryMeter& meter, std::unique_ptr<Listener> listener,
-                 hypervisor::PrecopyOptions options, bool is_single_pass);
+                 hypervisor::PrecopyOptions options, bool is_single_pass, uint64_t qemu_major_version);
   ~MemoryTransfer() { options_.memory_link->close(); }
 
   // Returns when QEMU has stopped the guest, flushed its disks and written its last byte. It then no longer
@@ -38,6 +38,8 @@ class MemoryTransfer {
   Task<bool> wait_for_final_pass() const { return final_pass_started_.wait(); }
 
   void handle_event(const Json& event);
+  // Makes an external migration fail, unless it has completed or has no channel that QEMU can shut down.
+  void yank_channels();
 
  private:
   Task<> measure_freezes();
@@ -46,6 +48,7 @@ class MemoryTransfer {
   bool may_stream_freeze_guest() const;
   Task<> control_read_ahead();
   Task<> start_final_pass();
+  void handle_suspension();
   Task<Result<>> start_migration(Json parameters);
   Task<> accept_channels();
   Task<Result<>> wait_for_external_start(Json parameters);
@@ -57,6 +60,7 @@ class MemoryTransfer {
   hypervisor::PrecopyOptions options_;
   // See needs_single_pass.
   bool is_single_pass_;
+  uint64_t qemu_major_version_;
   // Set when the copy starts.
   std::optional<hypervisor::MemoryConvergence> convergence_;
   Duration throttle_duration_{};
@@ -64,6 +68,7 @@ class MemoryTransfer {
   TimePoint synchronization_time_ = kNoDeadline;
   bool has_started_ = false;
   bool has_guest_resumed_ = false;
+  bool has_guest_suspended_ = false;
   // The bandwidth limit that libvirt had set, while this object holds its copy back.
   std::optional<uint64_t> saved_bandwidth_;
   Future<bool> set_up_;
