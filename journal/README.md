@@ -92,6 +92,7 @@ Add each new entry to this index. The grouping is model-labelled.
 - [The outcomes of resizes and domain changes](decisions/resize-and-domain-outcomes.md)
 - [Reconciling ownership with hosts](decisions/ownership-reconciliation.md)
 - [Host health and automatic takeovers](decisions/host-health-and-takeovers.md)
+- [One state for a hosted group](decisions/hosted-group-life-cycle.md)
 - [A node is usable only if it answers at its address](decisions/node-reachability.md)
 
 ### Drains and operations
