@@ -85,8 +85,9 @@ Task<Result<>> DiskResizer::resize_disk(Group& group, std::string disk_name, uin
     attempt.claim_volume(VolumeId(disk.record.volume().id()));
     const auto record = inventory_.edit_record(disk);
     if (size > record->volume().size()) {
-      // A new log has a known end, and the next layout lets the owner append to it.
-      if (group.record.has_owner()) {
+      // A new log has a known end, and the next layout lets the owner append to it. That includes an
+      // owner whose open has had no answer yet.
+      if (may_have_owner(group.record)) {
         for (const LogId log_id : decode_ids<LogId>(record->reserved_log_ids())) {
           forget_known_end(*inventory_.edit_record(inventory_.logs.at(log_id)));
         }

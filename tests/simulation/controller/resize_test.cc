@@ -38,6 +38,19 @@ class ResizeTest : public ControllerTest {
     EXPECT_TRUE(wait_until([&] { return count_replicas(0) + count_replicas(1) + count_replicas(2) == 0; }));
   }
 
+  // Precondition: the disk has kNewSize.
+  void expect_no_known_end() {
+    int log_count = 0;
+    for (const auto& [key, value] : controllers.get_store().create_backup()) {
+      if (stored::Log log; key.starts_with(controller::format_key_prefix<stored::Log>()) &&
+                           log.ParseFromString(value) && log.disk() == "d") {
+        ++log_count;
+        EXPECT_FALSE(log.has_known_end()) << "log_id=" << log.id();
+      }
+    }
+    EXPECT_EQ(log_count, 8);
+  }
+
   Chunks expected_chunks;
 };
 
@@ -219,15 +232,25 @@ TEST_F(ResizeTest, AddedLogsOfAnAttachedDiskHaveNoKnownEnd) {
   attach_disk();
   resize_disk();
   simulation.run_for(15s);
-  int log_count = 0;
-  for (const auto& [key, value] : controllers.get_store().create_backup()) {
-    if (stored::Log log; key.starts_with(controller::format_key_prefix<stored::Log>()) &&
-                         log.ParseFromString(value) && log.disk() == "d") {
-      ++log_count;
-      EXPECT_FALSE(log.has_known_end()) << "log_id=" << log.id();
-    }
+  expect_no_known_end();
+}
+
+TEST_F(ResizeTest, AddedLogsHaveNoKnownEndAfterAnUnansweredRestart) {
+  create_vm("d", "host-0");
+  const uint64_t epoch = get_disk().owner().epoch();
+  guests.running_guests.begin()->second.exit.set_value({.reason = "killed by signal 9"});
+  ASSERT_TRUE(simulation.run_until([&] { return guests.running_guests.empty(); }, 1min));
+  ASSERT_TRUE(simulation.run_until([&] { return !guests.running_guests.empty(); }, 1min));
+  for (SimulatedHost& host : hosts) {
+    simulation.get_topology().partition_nodes({&host.get_node()}, controllers.get_nodes());
   }
-  EXPECT_EQ(log_count, 8);
+  EXPECT_ERROR(try_call("ResizeDisk", format_request(kNewSize)), kPending);
+  ASSERT_EQ(get_disk().size(), kNewSize);
+  simulation.get_topology().heal_partitions();
+  ASSERT_EQ(controllers.wait_for_command("ResizeDisk", 3min).state(), v1::COMMAND_STATE_SUCCEEDED);
+  ASSERT_GT(get_disk().owner().epoch(), epoch);
+  ASSERT_OK(write_last_block(kNewSize));
+  expect_no_known_end();
 }
 
 class SlowLinkResizeTest : public ResizeTest {
