@@ -131,6 +131,8 @@ Add each new entry to this index. The grouping is model-labelled.
 - [Shrinking size thresholds in tests](decisions/size-thresholds.md)
 - [Tests that hold on any seed](decisions/test-seeds.md)
 - [Fuzzing](decisions/fuzzing.md)
+- [The duration of the test script](decisions/ci-duration.md)
+- [Merging f59c5a9](decisions/merge-of-f59c5a9.md)
 - [What separate machines found](decisions/multi-machine-faults.md)
 - [Tests that the catalog, the platforms and pending commands replaced](decisions/replaced-tests-catalog.md)
 - [The bug scripts after the catalog](decisions/bug-scripts-after-catalog.md)
