@@ -35,6 +35,7 @@ Add each new entry to this index. The grouping is model-labelled.
 - [The rest of the pause](decisions/pause-floor.md)
 - [The pause in a flush storm](decisions/flush-storm-pause.md)
 - [The gap of a Linux guest in a wave](decisions/switchover-priority.md)
+- [One state for a hosted group](decisions/hosted-group-life-cycle.md)
 
 ### Flow control
 
@@ -92,7 +93,6 @@ Add each new entry to this index. The grouping is model-labelled.
 - [The outcomes of resizes and domain changes](decisions/resize-and-domain-outcomes.md)
 - [Reconciling ownership with hosts](decisions/ownership-reconciliation.md)
 - [Host health and automatic takeovers](decisions/host-health-and-takeovers.md)
-- [One state for a hosted group](decisions/hosted-group-life-cycle.md)
 - [A node is usable only if it answers at its address](decisions/node-reachability.md)
 
 ### Drains and operations
@@ -117,6 +117,7 @@ Add each new entry to this index. The grouping is model-labelled.
 - [Data path tuning](decisions/data-path-tuning.md)
 - [Types, editors and assertions](decisions/typed-identifiers.md)
 - [The source layout](decisions/source-layout.md)
+- [Merging f59c5a9](decisions/merge-of-f59c5a9.md)
 
 ### Testing
 
@@ -131,11 +132,10 @@ Add each new entry to this index. The grouping is model-labelled.
 - [Shrinking size thresholds in tests](decisions/size-thresholds.md)
 - [Tests that hold on any seed](decisions/test-seeds.md)
 - [Fuzzing](decisions/fuzzing.md)
-- [The duration of the test script](decisions/ci-duration.md)
-- [Merging f59c5a9](decisions/merge-of-f59c5a9.md)
 - [What separate machines found](decisions/multi-machine-faults.md)
 - [Tests that the catalog, the platforms and pending commands replaced](decisions/replaced-tests-catalog.md)
 - [The bug scripts after the catalog](decisions/bug-scripts-after-catalog.md)
+- [The duration of the test script](decisions/ci-duration.md)
 
 ### Measurements
 
@@ -162,11 +162,11 @@ Add each new entry to this index. The grouping is model-labelled.
 | [Steps in the wrong order, or a race](#steps-in-the-wrong-order-or-a-race) | 32 | A state changed between a check and the action that relied on it. |
 | [State was lost in a restart or a failover](#state-was-lost-in-a-restart-or-a-failover) | 11 | A fact was only in memory, or only one node had it. |
 | [A condition covered the wrong cases](#a-condition-covered-the-wrong-cases) | 36 | A check omitted a case, or demanded more than safety needs. |
-| [Starvation or a circular wait](#starvation-or-a-circular-wait) | 25 | Work waited without a limit, or for something that waited for it. |
+| [Starvation or a circular wait](#starvation-or-a-circular-wait) | 26 | Work waited without a limit, or for something that waited for it. |
 | [A wrong estimate, timeout or account](#a-wrong-estimate-timeout-or-account) | 33 | A model of time, space or progress did not match the load. |
 | [An exhausted or unlimited resource](#an-exhausted-or-unlimited-resource) | 15 | Memory, descriptors, threads or space had no limit, or their end was not handled. |
 | [A misleading status](#a-misleading-status) | 24 | A state, metric or message was derived from something that did not imply it. |
-| [Behavior of another program](#behavior-of-another-program) | 25 | QEMU, libvirt, gRPC or the kernel did something other than assumed. |
+| [Behavior of another program](#behavior-of-another-program) | 26 | QEMU, libvirt, gRPC or the kernel did something other than assumed. |
 | [Unchecked input](#unchecked-input) | 11 | A file, option or certificate was accepted or refused on too little evidence. |
 | [An earlier release](#an-earlier-release) | 10 | Its daemons, guests or stored data lacked something that the code assumed. |
 | [Tests and their environment](#tests-and-their-environment) | 4 | Collections of findings, and failures of the tests themselves. |
@@ -418,9 +418,8 @@ Add each new entry to this index. The grouping is model-labelled.
   [interrupted-import-blocks-recovery](bugs/repair/interrupted-import-blocks-recovery.md),
   [joint-membership-blocks-recovery](bugs/repair/joint-membership-blocks-recovery.md), [move-starves-behind-catch-ups](bugs/repair/move-starves-behind-catch-ups.md),
   [rebalance-delays-rebuild](bugs/repair/rebalance-delays-rebuild.md), [rebuild-on-slow-server](bugs/repair/rebuild-on-slow-server.md),
-  [reinstatement-on-slow-server](bugs/repair/reinstatement-on-slow-server.md),
   [rebuild-waits-for-catch-ups](bugs/repair/rebuild-waits-for-catch-ups.md), [recover-hides-corrupt-image](bugs/repair/recover-hides-corrupt-image.md),
-  [slow-repair-starves-replacement](bugs/repair/slow-repair-starves-replacement.md)
+  [reinstatement-on-slow-server](bugs/repair/reinstatement-on-slow-server.md), [slow-repair-starves-replacement](bugs/repair/slow-repair-starves-replacement.md)
 - **storage:** [raised-backlog-stalls-bystanders](bugs/storage/raised-backlog-stalls-bystanders.md)
 
 ### A wrong estimate, timeout or account
@@ -494,8 +493,7 @@ Add each new entry to this index. The grouping is model-labelled.
 - **import-export:** [export-needs-hard-links](bugs/import-export/export-needs-hard-links.md)
 - **migration:** [throttled-writes-extend-pause](bugs/migration/throttled-writes-extend-pause.md)
 - **qemu:** [abort-after-final-pass-restarts-suspended-guest](bugs/qemu/abort-after-final-pass-restarts-suspended-guest.md),
-  [abort-reboots-suspended-guest](bugs/qemu/abort-reboots-suspended-guest.md),
-  [cancellation-at-the-stop-hangs-guest](bugs/qemu/cancellation-at-the-stop-hangs-guest.md),
+  [abort-reboots-suspended-guest](bugs/qemu/abort-reboots-suspended-guest.md), [cancellation-at-the-stop-hangs-guest](bugs/qemu/cancellation-at-the-stop-hangs-guest.md),
   [cleanup-freezes-reading-old-guest](bugs/qemu/cleanup-freezes-reading-old-guest.md),
   [emulated-migration-loses-ram-writes](bugs/qemu/emulated-migration-loses-ram-writes.md),
   [guest-frozen-at-migration-start](bugs/qemu/guest-frozen-at-migration-start.md),
