@@ -50,6 +50,13 @@ class MigrationManager {
   std::vector<const v1::Migration*> list_active_migrations() const;
 
  private:
+  // The source answers at once when there is an outcome, so this delays only the progress metrics.
+  static constexpr Duration kProgressInterval = 500ms;
+  static constexpr Duration kRetryInterval = 200ms;
+  // For a source that reports but does not answer.
+  static constexpr Duration kSourceTimeout = 30s;
+  static constexpr Duration kCancellationTimeout = 2 * kSourceTimeout;
+
   struct ActiveMigration {
     std::shared_ptr<Group> group;
     Future<bool> cancel_requested;
@@ -65,6 +72,9 @@ class MigrationManager {
     // Neither host has said that the handoff cannot run.
     bool is_unconfirmed = false;
   };
+
+  static wire::MigrationStatus make_final_status(const v1::Migration& migration,
+                                                 wire::MigrationOutcome outcome, const std::string& reason);
 
   void activate_migration(std::shared_ptr<Group> group, std::optional<wire::MigrationOptions> start_options);
   Task<> run_migration(ActiveMigration active, std::optional<wire::MigrationOptions> start_options);

@@ -5,10 +5,6 @@
 
 namespace handoff::storage {
 
-// Answers `request` from the local replica, which may be a learner. Precondition: the log has an entry.
-Task<Result<rpc::Reply<wire::ExtentPage>>> read_replica_page(ShardContext& context, Replica& replica,
-                                                             wire::ReadPageRequest request);
-
 struct ComparisonOptions {
   // A peer that lacks this committed position is left out.
   wire::Position minimum;

@@ -3,6 +3,7 @@
 #include "base/common/log.h"
 #include "base/common/ranges.h"
 #include "protocol/extents.h"
+#include "storage/scrub/page_reader.h"
 
 namespace handoff::storage {
 namespace {
