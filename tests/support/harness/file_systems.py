@@ -3,18 +3,13 @@
 import contextlib
 import ctypes
 import errno
-import fcntl
 import functools
 import os
-import struct
 from pathlib import Path
 
 from harness.programs import run_program
 
 CLONE_NEWNS = 0x20000
-# EXT4_IOC_SHUTDOWN and XFS_IOC_GOINGDOWN, and the flag LOGFLUSH of both.
-SHUTDOWN_REQUEST = 0x8004587D
-SHUTDOWN_LOG_FLUSH = 1
 MKFS_OPTIONS = {"ext4": ["-O", "has_journal,metadata_csum", "-b", 4096, "-m", 0], "xfs": []}
 
 
@@ -83,12 +78,3 @@ class LoopFileSystem:
             yield
         finally:
             run_program("fsfreeze", "--unfreeze", self.path)
-
-    def shut_down(self):
-        """Makes every later operation fail with EIO, as a file system does after its device has failed."""
-        assert self.path.is_mount(), f"{self.path} is not mounted"
-        descriptor = os.open(self.path, os.O_RDONLY)
-        try:
-            fcntl.ioctl(descriptor, SHUTDOWN_REQUEST, struct.pack("I", SHUTDOWN_LOG_FLUSH))
-        finally:
-            os.close(descriptor)
