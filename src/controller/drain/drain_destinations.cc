@@ -5,7 +5,7 @@
 namespace handoff::controller {
 namespace {
 
-// A slot that is not free by then is taken by long migrations.
+// The wait for a free migration slot. Slots that stay occupied for longer belong to long migrations.
 constexpr Duration kSlotTimeout = 2s;
 
 }  // namespace

@@ -9,7 +9,7 @@
 namespace handoff::controller {
 namespace {
 
-// Until a migration of the driver has completed.
+// The estimated overhead of a migration, until one of the same driver has completed.
 constexpr Duration kAssumedQemuOverhead = 400ms;
 constexpr Duration kAssumedStandInOverhead = 50ms;
 constexpr size_t kMaxSampleCount = 64;
@@ -18,7 +18,7 @@ constexpr int kMaxExaminedMigrationCount = 1000;
 constexpr double kMaxFloorShare = 0.7;
 constexpr uint64_t kMinMemoryFactor = 8;
 constexpr uint64_t kMinSampleSize = 512 * kMiB;
-// Of the VMs that write back at once, those that delay the first one.
+// The number of concurrent writebacks that delay the first VM's RAM copy.
 constexpr size_t kConcurrentWritebackCount = 4;
 
 // Returns 0 if bytes_per_second is unknown.

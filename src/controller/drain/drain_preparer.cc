@@ -11,7 +11,7 @@ constexpr Duration kRequestInterval = 500ms;
 // The logs that write back concurrently are spread at random, so fewer leave some servers idle, and more
 // delay the first RAM copies. journal/decisions/wave-scheduling.md has the measurements.
 constexpr size_t kSlotsPerServer = 8;
-// A host with less is about to leave its share of storage to the others.
+// A host with fewer dirty bytes is about to finish, so it does not compete for storage bandwidth.
 constexpr uint64_t kMinCompetingDirtyBytes = 8 * kMiB;
 
 using Requests = std::map<std::string, wire::PrepareDrainRequest>;

@@ -36,7 +36,7 @@ std::string format_options(v1::DrainRequest request, bool includes_preferences) 
   return request.ShortDebugString();
 }
 
-// A request without options only asks for the drain. A rollout derives its preferences from its progress.
+// A `request` without options matches any running drain. A rollout derives its preferences from its progress.
 Result<> check_is_repetition(const v1::Drain& drain, const v1::DrainRequest& request) {
   const std::string running_options = format_options(drain.request(), request.rollout().empty());
   const std::string requested_options = format_options(request, request.rollout().empty());

@@ -6,7 +6,7 @@ namespace {
 constexpr int kChunkSampleCount = 60;
 // 24 hours of operations.
 constexpr size_t kMaxChunkCount = 1440;
-// A failover loses fewer samples than this.
+// The number of samples between two saves. A failover loses only the unsaved ones.
 constexpr int kSavedSampleInterval = 10;
 constexpr size_t kMaxReturnedSampleCount = 1000;
 

@@ -67,7 +67,7 @@ Result<std::shared_ptr<const v1::Migration>> MigrationManager::start_migration(
   ASSIGN_OR_RETURN(const auto destination, inventory_.find_host(prototype.destination_host()));
   RETURN_IF_ERROR(check_destination(*destination, get_migration_demand(inventory_.hosts, group)));
 
-  // Hosts remember migration IDs. Following the wall clock keeps a recovered catalog from reusing one.
+  // Hosts retain migration IDs. Following the wall clock keeps a recovered catalog from reusing one.
   const uint64_t wall_time_ms = context_.get_wall_time_ns() / 1'000'000;
   uint64_t next_id = inventory_.cluster.last_migration_id() + 1;
   // If the clock is behind, the IDs that follow the stored one may have been used in lost transactions.

@@ -34,7 +34,7 @@ class MigrationManager {
   // Returns the status of the external migration that libvirt asks for. The first request starts it, or takes
   // over one that awaits libvirt.
   Task<Result<wire::MigrationStatus>> request_external_migration(wire::ExternalMigrationRequest request);
-  // An empty `reason` stands for an operator's CancelMigration.
+  // An empty `reason` denotes an operator's CancelMigration.
   void cancel_migration(const v1::Migration& migration, const std::string& reason = "");
   // Cancels the group's migration, if it has one, and waits for its outcome. Fails with kTimeout.
   Task<Result<>> end_migration(Group& group, std::string reason);
@@ -69,7 +69,7 @@ class MigrationManager {
     // The handoff may continue, although its source does not answer.
     bool is_in_progress = false;
     std::optional<wire::GroupStatus> owner_status;
-    // Neither host has said that the handoff cannot run.
+    // Neither host has confirmed that the handoff cannot run.
     bool is_unconfirmed = false;
   };
 

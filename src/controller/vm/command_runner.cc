@@ -236,7 +236,7 @@ void CommandRunner::end_overrides(const Command& command, const Result<std::stri
   const auto is_overridden = [&](const Command* other) {
     return other->record.status().superseded_by() == status.id();
   };
-  // The end of one also ends those that it has overridden.
+  // Ending a command also ends the commands that it has overridden.
   std::vector<Command*> overridden = list_claimants(GroupId(command.record.claim().group_id()));
   std::erase_if(overridden, std::not_fn(is_overridden));
   for (Command* other : overridden) {
@@ -280,7 +280,7 @@ Result<> CommandRunner::check_id_is_in_range(uint64_t id) const {
   if (inventory_.commands.contains(id)) {
     return {};
   }
-  // Once its record is forgotten, all later IDs must exceed it.
+  // Once the record of `id` is erased, max_forgotten_command_id makes all later IDs exceed it.
   if (id > std::max(last_id_, kMaxIssuedId) + kMaxIdGap) {
     return make_error(ErrorCode::kNotFound, "no controller has issued the command ID {}", id);
   }

@@ -14,7 +14,7 @@ namespace handoff::controller {
 namespace {
 
 constexpr Duration kOpenTimeout = 2min;
-// Without any progress of the writeback.
+// The timeout of a close whose writeback makes no progress.
 constexpr Duration kCloseTimeout = 2min;
 constexpr Duration kReacquisitionTimeout = 10s;
 constexpr Duration kReacquisitionPollInterval = 50ms;

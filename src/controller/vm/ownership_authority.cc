@@ -143,7 +143,7 @@ Task<Result<>> OwnershipAuthority::check_pin(Group& group, std::string host_name
   co_return {};
 }
 
-// One heartbeat renews all leases of a holder, so a lease can stay live although its group is gone.
+// One heartbeat renews all leases of a holder, so a lease can stay live after the holder has dropped `group`.
 Task<bool> OwnershipAuthority::have_holders_dropped(Group& group, const LeaseState& leases) {
   for (const auto& [holder, incarnations] : leases.holders) {
     if (holder == context_.options.name && !inventory_.hosts.contains(holder)) {

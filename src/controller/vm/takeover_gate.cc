@@ -95,7 +95,7 @@ const TakeoverGate::Outage& TakeoverGate::find_outage(const Host& host) {
   if (get_time() >= outages_expiry_time_) {
     std::multimap<TimePoint, const Host*> interrupted_hosts;
     for (const auto& [name, other] : inventory_.hosts) {
-      // A drained host and a restarting daemon are expected to vanish.
+      // A drained host and a restarting daemon are expected to stop reporting.
       if ((!other->record.is_cordoned() || !other->group_ids.empty()) && !other->record.is_restarting()) {
         interrupted_hosts.emplace(other->reports.get_interruption_start_time(), other.get());
       }

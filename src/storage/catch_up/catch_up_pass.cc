@@ -352,9 +352,9 @@ Task<Result<>> CatchUpPass::discard_forked_data(const AppliedHistory& history,
   const wire::Position last = wire::decode_position(export_.get_snapshot().last());
   const bool blocks_tail = copied != applied && last > copied && are_on_different_branches(copied, last);
   // The copy drops a tail that it cannot place in the history, also if nothing is applied.
-  const bool has_forgotten_tail = history.has_forgotten_position(replica_.get_log().get_last_position());
+  const bool is_tail_before_history = history.has_truncated_position(replica_.get_log().get_last_position());
   if (!history.may_exclude_position(applied) && !history.may_exclude_position(copied) && !blocks_tail &&
-      !has_forgotten_tail) {
+      !is_tail_before_history) {
     co_return {};
   }
   const bool is_forked =

@@ -5,7 +5,7 @@
 
 namespace handoff::storage {
 
-// A catch-up writes versions beyond the replica's position. If a forced recovery gives up the records of
+// A catch-up writes versions beyond the replica's position. If a forced recovery discards the records of
 // those versions, their sequences are used again, so it must find them, and lower or discard them.
 class PartialCopyService {
  public:

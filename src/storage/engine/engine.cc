@@ -84,7 +84,7 @@ class LogStructuredEngine final : public Engine {
 
   void drop_data(LogId log_id) override {
     get_log(log_id).drop_data();
-    defragmenter_.forget_log(log_id);
+    defragmenter_.erase_log_regions(log_id);
   }
 
   Task<Result<>> archive_attributes(std::map<LogId, std::string> attributes) override {

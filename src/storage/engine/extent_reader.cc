@@ -45,7 +45,7 @@ std::vector<VersionedExtent> fill_gaps(const ScanResult& scan, uint64_t offset) 
   return extents;
 }
 
-// Other errors say nothing about the stored bytes.
+// Only kCorruption implies that the stored bytes are damaged.
 bool is_damage(const Error& error) { return error.code == ErrorCode::kCorruption; }
 
 // Splits `extent` at the block boundaries of the data log, where its checksums apply.

@@ -20,7 +20,7 @@ Task<Result<ShardHistory>> ShardHistory::add_start(engine::Engine& engine, BootR
   StoredHistory& stored = history.stored_ = attributes.history();
   TrustMark& mark = *stored.mutable_mark();
   if (lost_counter) {
-    // A replaced engine has forgotten its generation, which only a host may have witnessed so far.
+    // A replaced engine has lost its generation, which only a host may have witnessed so far.
     const uint64_t issued_counter = std::max(*lost_counter, boot_record.durable_counter.load());
     mark.set_generation(std::max(mark.generation(), wire::get_generation(issued_counter)) + 1);
     stored.clear_starts();

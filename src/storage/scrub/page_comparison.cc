@@ -248,7 +248,7 @@ bool AppliedHistory::excludes_position(wire::Position other) const {
 }
 
 // A shorter list has dropped no epoch. It can only lack those of version 0.1, whose data LegacyScope covers.
-bool AppliedHistory::has_forgotten_position(wire::Position other) const {
+bool AppliedHistory::has_truncated_position(wire::Position other) const {
   return other.sequence > 0 && epoch_ends.size() >= kMinTruncatedEpochEndCount &&
          other.epoch < epoch_ends.front().epoch;
 }
@@ -333,7 +333,7 @@ PageDifferences find_differences(std::span<const ReplicaPage> pages, ByteRange r
       compare_versions(versions, sequence, part, result);
     } else if (versions.front().sequence < sequence) {
       // The record that is being replicated replaces whatever the replicas have there.
-      result.is_first_page_overtaken = true;
+      result.is_first_page_outdated = true;
     } else if (versions.front().kind == ExtentKind::kLost) {
       result.deferred_lost_ranges.push_back(part);
     }

@@ -29,12 +29,12 @@ struct AppliedHistory {
   bool excludes_position(wire::Position other) const;
   // Returns true if `other` is older than every epoch that this history still lists, so that it may be a
   // fork.
-  bool has_forgotten_position(wire::Position other) const;
+  bool has_truncated_position(wire::Position other) const;
   // Returns the last sequence that this history is known to share with `fork`, or 0. Only the epochs
   // that have ended in this history count.
   Sequence find_common_sequence(const AppliedHistory& fork) const;
   bool may_exclude_position(wire::Position other) const {
-    return excludes_position(other) || has_forgotten_position(other);
+    return excludes_position(other) || has_truncated_position(other);
   }
 };
 
@@ -76,7 +76,7 @@ struct PageDifferences {
   // In ascending order for each page.
   std::vector<Difference> differences;
   // The first page lacks a version that another has, but that not every page's position includes.
-  bool is_first_page_overtaken = false;
+  bool is_first_page_outdated = false;
   // Lost extents of the first page whose repair must wait for a replica that is behind or absent.
   std::vector<ByteRange> deferred_lost_ranges;
   // Of legacy sectors: one needs a replica without a page, and the pages disagree on such a sector.

@@ -129,7 +129,7 @@ Task<Result<std::vector<Difference>>> ReplicaComparison::check_prefix(ByteRange&
   const bool lacks_peer =
       result.is_undecided ||
       (std::ranges::count(pages, false, &ReplicaPage::is_lagging) == 1 && required_peer_count_ > 0);
-  if (result.is_first_page_overtaken || result.has_undecided_difference || lacks_peer) {
+  if (result.is_first_page_outdated || result.has_undecided_difference || lacks_peer) {
     co_return make_error(ErrorCode::kUnavailable, "no peer confirms the range: log_id={} offset={}",
                          replica_.get_log_id(), prefix.offset);
   }

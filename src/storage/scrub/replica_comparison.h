@@ -58,7 +58,7 @@ class ReplicaComparison {
   LegacyScope get_legacy_scope(const Pages& pages) const;
   bool has_all_replicas(const Pages& pages) const { return pages.size() == server_count_; }
   void record_findings(const Pages& pages, std::span<const Difference> differences);
-  // Makes damaged_ranges the replica's damage within `range`, as far as the pages are evidence for that.
+  // Makes damaged_ranges the replica's damage within `range`, to the extent that `pages` confirm it.
   void record_damage(const Pages& pages, ByteRange range, std::span<const Difference> differences,
                      std::vector<ByteRange> damaged_ranges);
   // Returns the ranges in which the source has no intact copy either.

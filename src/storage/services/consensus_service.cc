@@ -111,7 +111,7 @@ Task<Result<wire::HeartbeatResponse>> ConsensusService::handle_heartbeat(
   co_return context_.leases.process_heartbeat(request.holder(), request.generation());
 }
 
-// An upgrade drains the hosts that still ask for credit, so they must stay paced.
+// Hosts of version 0.2.0 pace themselves with kRequestCredit, and a rolling upgrade has to drain them.
 Task<Result<wire::CreditResponse>> ConsensusService::handle_credit_request(const wire::CreditRequest&) {
   co_await sleep_for(std::min(context_.appends.get_queueing_delay(), flow::kFlowIdleTimeout));
   co_return wire::CreditResponse();

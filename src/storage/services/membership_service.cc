@@ -170,7 +170,7 @@ wire::LogStatus MembershipService::create_replica(const wire::CreateLogRequest& 
   if (membership.number() < replica.get_attributes().excluding_membership_number()) {
     return wire::LOG_STATUS_STALE_MEMBERSHIP;
   }
-  // A member that lacks the replica of an existing log may have forgotten it.
+  // A member that lacks the replica of an existing log may have lost it, and with it its votes.
   const bool may_have_voted = !request.is_new_log() && wire::has_server(membership, context_.server_id);
   TrustMark initial_mark;
   initial_mark.set_generation(request.generation());

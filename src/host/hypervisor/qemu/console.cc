@@ -27,7 +27,7 @@ Result<LogTail> consume_log(const std::string& path, uint64_t offset) {
   RETURN_IF_ERROR(uring::check_system_call(read_size, "read", path));
   output.resize(read_size);
   if (offset > 0 && read_size > 0) {
-    // A file system without holes only keeps more.
+    // If the file system cannot punch holes, the bytes before `offset` only stay allocated.
     fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(offset));
   }
   return LogTail{.output = std::move(output), .end_offset = static_cast<uint64_t>(start + read_size)};

@@ -71,7 +71,8 @@ Task<Result<>> QemuVm::resume_external_incoming() {
 }
 
 // If the process were killed before libvirt ends it, libvirt would report a crash instead of a migration. The
-// gate stays closed. QEMU 10 would not exit by itself, because it flushes the disks, whose exports are gone.
+// gate stays closed. QEMU 10 would not exit by itself, because it flushes the disks, whose exports are
+// closed.
 std::optional<Task<>> QemuVm::delay_destruction() {
   if (!is_migrating_externally()) {
     return std::nullopt;

@@ -201,7 +201,7 @@ Task<Result<ScanResult>> scan_extents(EngineContext& context, IndexView view, Sc
       return scan_store(*snapshot, query, ReadMode::kBlocking);
     });
   }
-  // The error says nothing about the range, so it must not reach a client as that of a corrupt block.
+  // An index error is not specific to the range, so a client must not receive it as a corrupt block.
   if (!scanned) {
     context.fault_on_error(Failure(scanned.error()));
   }

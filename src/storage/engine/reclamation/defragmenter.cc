@@ -79,7 +79,7 @@ void Defragmenter::record_writes(LogId log_id, std::span<const Extent> extents) 
   }
 }
 
-void Defragmenter::forget_log(LogId log_id) {
+void Defragmenter::erase_log_regions(LogId log_id) {
   regions_.erase(regions_.lower_bound({log_id, 0}), regions_.upper_bound({log_id, kMaxDiskSize}));
 }
 

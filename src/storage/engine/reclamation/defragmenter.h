@@ -13,7 +13,7 @@ class Defragmenter {
   void start_defragmenting();
   // Counts the small extents, which decides when their regions are examined.
   void record_writes(LogId log_id, std::span<const Extent> extents);
-  void forget_log(LogId log_id);
+  void erase_log_regions(LogId log_id);
 
  private:
   struct RegionKey {

@@ -50,14 +50,14 @@ Task<Result<>> GarbageCollector::run_passes() {
       co_await engine_.progress.wait_until(poll_time);
     }
     CO_RETURN_IF_ERROR(engine_.status);
-    // Padding can make a pass useless.
-    bool was_useful = true;
-    for (set_pass(plan_pass()); pass_; set_pass(was_useful ? plan_pass() : std::nullopt)) {
-      CO_ASSIGN_OR_RETURN(was_useful, co_await run_pass());
+    // Padding can keep a pass from freeing any space.
+    bool has_made_progress = true;
+    for (set_pass(plan_pass()); pass_; set_pass(has_made_progress ? plan_pass() : std::nullopt)) {
+      CO_ASSIGN_OR_RETURN(has_made_progress, co_await run_pass());
     }
     const bool has_victim = !find_victims(kMaxLiveFractionOnLowSpace, 1).empty();
-    reclaiming_count_.set_value(was_useful && has_victim ? 1 : 0);
-    if (was_useful) {
+    reclaiming_count_.set_value(has_made_progress && has_victim ? 1 : 0);
+    if (has_made_progress) {
       backoff.reset_delay();
     }
     const bool may_need_space =
@@ -86,15 +86,15 @@ Task<Result<bool>> GarbageCollector::run_pass() {
   const uint64_t appended_bytes =
       initial_pending_bytes + engine_.statistics.appended_bytes - pass_->initial_statistics.appended_bytes;
   // A record that does not fit into a segment leaves up to its own size unused there.
-  bool was_useful = engine_.segments.get_used_bytes() < initial_used_bytes + 2 * appended_bytes;
+  bool has_made_progress = engine_.segments.get_used_bytes() < initial_used_bytes + 2 * appended_bytes;
   for (const Victim& victim : pass_->victims) {
     if (engine_.segments.find_segment(victim.segment_id) != nullptr) {
       Retry& retry = retries_[victim.segment_id];
       retry.time = get_time() + kCollectionRetryInterval;
-      was_useful |= ++retry.failure_count == 1;
+      has_made_progress |= ++retry.failure_count == 1;
     }
   }
-  co_return was_useful;
+  co_return has_made_progress;
 }
 
 Task<Result<>> GarbageCollector::relocate_victims() {
@@ -171,8 +171,8 @@ void GarbageCollector::set_pass(std::optional<Pass> pass) {
   pass_ = std::move(pass);
   publish_progress();
   if (pass_) {
-    // Appends exceed their share of a pass by up to a record. If the next pass forgot that, the free space
-    // would shrink until the pool is full.
+    // Appends exceed their share of a pass by up to a record. If the next pass ignored that excess, the free
+    // space would shrink until the pool is full.
     const int64_t spendable_bytes = get_spendable_bytes();
     const auto max_debt_bytes =
         static_cast<int64_t>(space_.pass_count > 0 ? engine_.segments.get_reserve_bytes() / 4 : 0);

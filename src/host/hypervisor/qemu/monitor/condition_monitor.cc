@@ -8,7 +8,7 @@ namespace {
 
 constexpr Duration kUnresponsiveTimeout = 5s;
 
-// A vCPU remembers its panic until a reset. Without Hyper-V's crash registers, only the text of the error
+// A vCPU keeps its panic state until a reset. Without Hyper-V's crash registers, only the text of the error
 // shows that.
 Task<Result<bool>> query_panic(QmpClient& monitor) {
   CO_ASSIGN_OR_RETURN(const Json cpus,
