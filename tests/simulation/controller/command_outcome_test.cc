@@ -29,6 +29,16 @@ class CommandOutcomeTest : public OwnershipTest {
     return call<v1::MigrationList>("ListMigrations", "only_active: true").migrations().at(0);
   }
 
+  // host-0 and host-1 run for 30 s without the controllers, and then for 30 s with them.
+  void resume_hosts_during_partition() {
+    disconnect_from_controllers({&hosts[0].get_node(), &hosts[1].get_node()});
+    resume_host(0);
+    resume_host(1);
+    simulation.run_for(30s);
+    topology.heal_partitions();
+    simulation.run_for(30s);
+  }
+
   // The host keeps reporting.
   void refuse_controller_connections(size_t index, Duration duration) {
     Node& node = hosts[index].get_node();
@@ -82,12 +92,7 @@ TEST_F(CommandOutcomeTest, TransferOfPausedHostsIsPendingUntilItHasRun) {
   ASSERT_EQ(get_outcome(migration), wire::MIGRATION_OUTCOME_PENDING);
   EXPECT_TRUE(is_refused("DeleteMigration", fmt::format("id: {}", migration.id()),
                          ErrorCode::kFailedPrecondition, "has not ended"));
-  disconnect_from_controllers({&hosts[0].get_node(), &hosts[1].get_node()});
-  resume_host(0);
-  resume_host(1);
-  simulation.run_for(30s);
-  topology.heal_partitions();
-  simulation.run_for(30s);
+  resume_hosts_during_partition();
   EXPECT_EQ(get_outcome(migration), get_owner("d").host() == "host-1" ? wire::MIGRATION_OUTCOME_COMPLETED
                                                                       : wire::MIGRATION_OUTCOME_FAILED);
   EXPECT_EQ(wait_for_state("TransferDisk"), v1::COMMAND_STATE_SUCCEEDED);
@@ -111,12 +116,7 @@ TEST_F(CommandOutcomeTest, FailedTransferDoesNotRunLater) {
   call("AttachDisk", "name: 'd' host: 'host-2' mode: ATTACH_MODE_TAKEOVER");
   ASSERT_TRUE(wait_until([&] { return get_outcome(migration) != wire::MIGRATION_OUTCOME_PENDING; }));
   ASSERT_EQ(get_outcome(migration), wire::MIGRATION_OUTCOME_FAILED);
-  disconnect_from_controllers({&hosts[0].get_node(), &hosts[1].get_node()});
-  resume_host(0);
-  resume_host(1);
-  simulation.run_for(30s);
-  topology.heal_partitions();
-  simulation.run_for(30s);
+  resume_hosts_during_partition();
   EXPECT_EQ(get_outcome(migration), wire::MIGRATION_OUTCOME_FAILED);
   EXPECT_EQ(get_owner("d").host(), "host-2");
 }
