@@ -82,7 +82,7 @@ def test_promises_hold_under_random_commands_and_faults(make_cluster, has_slow_s
     down_timeout = start_random_cluster(cluster, generator, max_replica_wait)
     # Each disk has a process, because its clients saturate one interpreter.
     with multiprocessing.Manager() as manager, multiprocessing.Pool(DISK_COUNT) as pool:
-        faults = FaultInjector(cluster, generator, manager.dict(), has_slow_server)
+        faults = FaultInjector(cluster, generator, manager.dict())
         faults.after_round = MistakeInjector(faults, random.Random(seed), down_timeout == "10m").inject_next
         faults_ended = manager.Event()
         operators = [DiskOperator(cluster, f"disk-{index}", random.Random(generator.random()),
@@ -102,7 +102,6 @@ def test_promises_hold_under_random_commands_and_faults(make_cluster, has_slow_s
     assert faults.count_faults() >= MIN_FAULT_COUNT
     assert sum(disk_counts["transfer_during_faults"] for disk_counts in counts) >= DISK_COUNT
     faults.get_running_nodes()
-    faults.wait_for_repairs()
     cluster.wait_until_replicas_match()
     print_counts(seed, {"highest file numbers": find_highest_file_numbers(cluster)})
 

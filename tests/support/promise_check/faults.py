@@ -14,7 +14,6 @@ FAULT_SIGNALS = (signal.SIGKILL, signal.SIGKILL, signal.SIGSTOP, signal.SIGSTOP,
 FAULT_DURATIONS_SECONDS = (0.05, 0.3, 1, 1, 3.5, 7)
 # A run on a slow machine continues until it has injected this many faults.
 MIN_FAULT_COUNT = 3
-SLOW_REPAIR_WAIT_SECONDS = 20
 QUARANTINE_KEYS = ("untrusted_replica_count", "offline_shards", "damaged_directories")
 
 
@@ -25,12 +24,11 @@ def log_event(cluster, text):
 
 
 class FaultInjector:
-    def __init__(self, cluster, generator, recovery_times, has_slow_server=False):
+    def __init__(self, cluster, generator, recovery_times):
         """recovery_times maps a node to the end of its latest fault, or to infinity during a fault."""
         self.cluster = cluster
         self.generator = generator
         self.recovery_times = recovery_times
-        self.has_slow_server = has_slow_server
         self.counts = collections.Counter()
         self.after_round = lambda: None
         self.during_repairs = lambda: None
@@ -105,25 +103,8 @@ class FaultInjector:
         wait_until(self.are_wiped_replicas_replaced,
                    "the replicas of the previously damaged server are replaced")
 
-    def admit_damage(self):
-        """Waits for the repairs, and returns whether a fault may now destroy the data of a server.
-
-        A repair on a device that is slower than the writes has no time bound until the load ends.
-        """
-        if not self.has_slow_server:
-            self.wait_for_repairs()
-            return True
-        deadline = time.monotonic() + SLOW_REPAIR_WAIT_SECONDS
-        while not self.are_wiped_replicas_replaced():
-            if time.monotonic() >= deadline:
-                self.counts["skipped_damage"] += 1
-                return False
-            time.sleep(0.05)
-        return True
-
     def wipe_server(self, name):
-        if not self.admit_damage():
-            return
+        self.wait_for_repairs()
         log_event(self.cluster, f"fault wipe {name}")
         self.counts["wipe"] += 1
         self.cluster.wipe_node(name)

@@ -28,8 +28,7 @@ class MistakeInjector:
         generator.shuffle(self.kinds)
 
     def inject_next(self):
-        if not self.faults.admit_damage():
-            return
+        self.faults.wait_for_repairs()
         inject = self.kinds.pop(0)
         self.kinds.append(inject)
         names = [name for name in self.faults.get_running_nodes() if name.startswith("storage")]
