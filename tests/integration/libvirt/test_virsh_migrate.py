@@ -40,6 +40,15 @@ def test_virsh_migrate_hands_the_disks_off(guest):
     guest.assert_file_system_is_clean()
 
 
+def test_a_parallel_migration_follows_one_with_more_channels(make_cluster, make_libvirtd, tmp_path):
+    cluster = start_virsh_cluster(make_cluster(), make_libvirtd, version=11)
+    guest = VirshGuest.start_on_handoff_disks(cluster, tmp_path, memory_mib=1024)
+    for arguments in ([], ["--parallel-connections", "3"]):
+        guest.migrate_to(guest.destination.host_name)
+        guest.swap_hosts()
+        guest.migrate_with_virsh("--p2p", "--parallel", *arguments)
+
+
 def test_an_unannounced_migration_reaches_the_controller_and_unsafe_ones_are_refused(guest):
     cluster = guest.cluster
     assert "postcopy is refused" in guest.run_migrate("--p2p", "--postcopy", exit_code=1)

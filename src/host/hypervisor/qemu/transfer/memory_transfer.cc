@@ -18,6 +18,8 @@ constexpr Duration kMinTimerSynchronizationAge = 4s;
 constexpr Duration kMinBlockedFreezeDuration = 30ms;
 // QEMU cannot pause a copy, and 0 is unlimited.
 constexpr uint64_t kHeldBytesPerSecond = 64 * kKiB;
+// QEMU's default.
+constexpr uint64_t kDefaultMultifdChannelCount = 2;
 // From this version on, `cont` restores the run state suspended.
 constexpr uint64_t kSuspendedMigrationMajorVersion = 9;
 
@@ -308,6 +310,9 @@ Task<> MemoryTransfer::start_final_pass() {
 }
 
 Task<Result<>> MemoryTransfer::wait_for_external_start(Json parameters) {
+  // An earlier handoff may have changed it. Unless its client gives a number, libvirt sets it on neither
+  // side.
+  parameters["multifd-channels"] = kDefaultMultifdChannelCount;
   CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate-set-parameters", std::move(parameters)));
   options_.external_copy_allowed.value_or(Future<bool>()).set_value(true);
   if (!co_await set_up_.wait_until(get_time() + options_.converge_timeout)) {
