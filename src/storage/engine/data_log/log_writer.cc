@@ -9,9 +9,9 @@ constexpr size_t kMaxBatchOperationCount = 1000;
 constexpr Duration kSealDelay = 20ms;
 // The tag and length of an element of OperationList.
 constexpr uint64_t kMaxFramingSize = 6;
-// Of each of the two urgent classes. The bulk classes together have one batch in flight.
-constexpr size_t kMaxUrgentBatchCount = 2;
-static_assert(2 * kMaxUrgentBatchCount + 1 <= kMaxUnsyncedBatchCount);
+// Guests have one batch in flight, and so have the bulk classes together.
+constexpr size_t kMaxSwitchoverBatchCount = 2;
+static_assert(kMaxSwitchoverBatchCount + 2 <= kMaxUnsyncedBatchCount);
 
 constexpr std::array kBulkClasses{wire::TRAFFIC_CLASS_WRITEBACK, wire::TRAFFIC_CLASS_REPAIR,
                                   wire::TRAFFIC_CLASS_PREFETCH};
@@ -110,8 +110,8 @@ Task<Result<>> LogWriter::dispatch_batches() {
     if (action.delay > 0s) {
       co_await state_changed_.wait_until(get_time() + action.delay);
     } else {
-      CO_RETURN_IF_ERROR(
-          co_await start_batch(action.should_probe ? Batch{*traffic_class} : collect_batch(*traffic_class)));
+      CO_RETURN_IF_ERROR(co_await start_batch(action.should_probe ? create_batch(*traffic_class)
+                                                                  : collect_batch(*traffic_class)));
     }
   }
   co_return {};
@@ -121,13 +121,13 @@ std::optional<wire::TrafficClass> LogWriter::select_class() const {
   std::optional<wire::TrafficClass> bulk_class =
       count_started_batches(wire::TRAFFIC_CLASS_WRITEBACK) == 0 ? select_bulk_class() : std::nullopt;
   for (const wire::TrafficClass traffic_class : {wire::TRAFFIC_CLASS_SWITCHOVER, wire::TRAFFIC_CLASS_GUEST}) {
-    if (queue_.find_first(traffic_class) == nullptr) {
-      continue;
-    }
-    if (count_started_batches(traffic_class) < kMaxUrgentBatchCount) {
+    const size_t max_count = traffic_class == wire::TRAFFIC_CLASS_SWITCHOVER ? kMaxSwitchoverBatchCount : 1;
+    const bool is_at_limit = count_started_batches(traffic_class) == max_count;
+    if (!is_at_limit && queue_.find_first(traffic_class) != nullptr) {
       return traffic_class;
     }
-    if (bulk_class && shares_.get_tag(*bulk_class) > shares_.get_tag(traffic_class)) {
+    // Beside a class that is at its limit, the bulk classes start a batch only to get their share.
+    if (is_at_limit && bulk_class && shares_.get_tag(*bulk_class) > shares_.get_tag(traffic_class)) {
       bulk_class.reset();
     }
   }
@@ -152,37 +152,65 @@ size_t LogWriter::count_started_batches(wire::TrafficClass traffic_class) const 
   });
 }
 
-LogWriter::Batch LogWriter::collect_batch(wire::TrafficClass traffic_class) {
+LogWriter::Batch LogWriter::create_batch(wire::TrafficClass traffic_class) const {
   Batch batch{traffic_class};
-  uint64_t max_size = get_remaining_segment_bytes();
-  const uint64_t target_size = get_target_size();
+  for (const Batch& started : started_batches_) {
+    *batch.list.add_overlapped_batches() = get_batch_logs(started.header, started.list);
+  }
+  batch.prefix_size += batch.list.ByteSizeLong();
+  return batch;
+}
+
+LogWriter::Batch LogWriter::collect_batch(wire::TrafficClass traffic_class) {
+  Batch batch = create_batch(traffic_class);
+  if (is_bulk(traffic_class)) {
+    fill_batch(batch, traffic_class, get_target_size());
+    return batch;
+  }
+  fill_batch(batch, traffic_class, get_device_model().get_urgent_batch_size());
+  batch.has_backlog = queue_.find_first(traffic_class) != nullptr;
+  full_urgent_batch_count_ = batch.has_backlog ? full_urgent_batch_count_ + 1 : 0;
+  if (traffic_class == wire::TRAFFIC_CLASS_GUEST && !batch.has_backlog &&
+      count_started_batches(wire::TRAFFIC_CLASS_WRITEBACK) == 0) {
+    fill_batch(batch, wire::TRAFFIC_CLASS_WRITEBACK,
+               std::min(batch.get_size() + get_target_size(), flow::kMaxBatchSize));
+  }
+  return batch;
+}
+
+void LogWriter::fill_batch(Batch& batch, wire::TrafficClass traffic_class, uint64_t target_size) {
   while (batch.writes.size() < kMaxBatchOperationCount) {
     const wire::TrafficClass next_class =
         is_bulk(traffic_class) ? select_bulk_class().value_or(traffic_class) : traffic_class;
     const QueuedWrite* next = queue_.find_first(next_class);
-    if (next == nullptr || (!batch.writes.empty() && batch.get_size() + next->get_size() / 2 > target_size)) {
-      break;
+    if (next == nullptr) {
+      return;
     }
-    if (align_up(batch.prefix_size + next->get_size(), kBlockSize) + batch.payload_size > max_size) {
-      if (!batch.writes.empty()) {
-        break;
-      }
-      const Segment* next_segment = segments_.find_segment(get_segment_id(started_head_.address) + 1);
-      max_size = next_segment != nullptr ? next_segment->size : 0;
+    // The first operation selects the segment, and the others must fit into it.
+    if (!batch.writes.empty() &&
+        (batch.get_size() + next->get_size() / 2 > target_size ||
+         align_up(batch.prefix_size + next->get_size(), kBlockSize) + batch.payload_size >
+             get_batch_capacity(batch))) {
+      return;
     }
     // An urgent operation may start before its turn, which must not move the clock past the queued bulk ones.
     const double tag = shares_.reserve_transfer(next_class, next->get_size());
     if (is_bulk(next_class) || !select_bulk_class()) {
       shares_.start_transfer(tag);
     }
+    batch.has_backlog |= is_bulk(next_class);
     batch.prefix_size += next->encoded_size;
     batch.payload_size += next->payload.size();
     batch.writes.push_back(queue_.pop(next->stream_id));
   }
-  if (!is_bulk(traffic_class)) {
-    full_urgent_batch_count_ = queue_.find_first(traffic_class) != nullptr ? full_urgent_batch_count_ + 1 : 0;
+}
+
+uint64_t LogWriter::get_batch_capacity(const Batch& batch) const {
+  if (const uint64_t remaining_bytes = get_remaining_segment_bytes(); batch.get_size() <= remaining_bytes) {
+    return remaining_bytes;
   }
-  return batch;
+  const Segment* next_segment = segments_.find_segment(get_segment_id(started_head_.address) + 1);
+  return next_segment != nullptr ? next_segment->size : 0;
 }
 
 uint64_t LogWriter::get_remaining_segment_bytes() const {
@@ -221,13 +249,25 @@ Task<Result<>> LogWriter::start_batch(Batch batch, uint8_t skipped_count) {
   co_return {};
 }
 
-Task<Result<>> LogWriter::write_batch(Batch& batch, BufferList buffers) {
+Task<Result<std::optional<Duration>>> LogWriter::write_and_sync(const Batch& batch, BufferList buffers) {
   const std::shared_ptr<File> file = segments_.find_segment(get_segment_id(batch.header.address))->file;
-  const Result<> written =
-      co_await file->write_durably_at(get_segment_offset(batch.header.address), std::move(buffers));
+  const uint64_t offset = get_segment_offset(batch.header.address);
+  // One call is faster, but only two tell the sync from the transfer. The batches of a backlog measure both.
+  if (!batch.has_backlog || batch.get_size() < flow::kMinTransferSize / 2) {
+    CO_RETURN_IF_ERROR(co_await file->write_durably_at(offset, std::move(buffers)));
+    co_return std::nullopt;
+  }
+  CO_RETURN_IF_ERROR(co_await file->write_at(offset, std::move(buffers)));
+  const TimePoint sync_start_time = get_time();
+  CO_RETURN_IF_ERROR(co_await file->sync_data());
+  co_return get_time() - sync_start_time;
+}
+
+Task<Result<>> LogWriter::write_batch(Batch& batch, BufferList buffers) {
+  const Result<std::optional<Duration>> sync_latency = co_await write_and_sync(batch, std::move(buffers));
   const std::unique_ptr<DeviceModel::Write> device_write = std::move(batch.device_write);
-  CO_RETURN_IF_ERROR(written);
-  device_write->complete(get_time() - batch.start_time);
+  CO_RETURN_IF_ERROR(sync_latency);
+  device_write->complete(get_time() - batch.start_time, *sync_latency);
   batch.is_durable = true;
   while (context_.status && !started_batches_.empty() && started_batches_.front().is_durable) {
     complete_batch(started_batches_.front());

@@ -12,8 +12,9 @@ namespace handoff::engine {
 // The stream of garbage collection and repairs. Every other stream ID is a log ID or an import ID.
 inline constexpr uint64_t kBackgroundStreamId = 0;
 
-// Group commit. Switchover, guest and bulk operations have batches of their own, whose writes overlap, so an
-// urgent one does not wait for a bulk batch to start. Batches complete in log order.
+// Group commit. An urgent batch overlaps those of lower classes, so it does not wait for them to start. Each
+// batch costs the device a sync, so bulk operations join the next guest batch instead of overlapping one.
+// Batches complete in log order.
 class LogWriter {
  public:
   LogWriter(EngineContext& context, SegmentPool& segments) : context_(context), segments_(segments) {}
@@ -47,9 +48,12 @@ class LogWriter {
     std::vector<QueuedWrite> writes{};
     uint64_t prefix_size = kBatchHeaderSize;
     uint64_t payload_size = 0;
+    // It has bulk operations, or its class has further ones that did not fit.
+    bool has_backlog = false;
+    // The operations move here when its write starts.
+    format::OperationList list{};
     // These are set when its write starts.
     BatchHeader header{};
-    format::OperationList list{};
     TimePoint start_time{};
     std::unique_ptr<DeviceModel::Write> device_write{};
     bool is_durable = false;
@@ -68,10 +72,18 @@ class LogWriter {
   std::optional<wire::TrafficClass> select_class() const;
   std::optional<wire::TrafficClass> select_bulk_class() const;
   size_t count_started_batches(wire::TrafficClass traffic_class) const;
+  // Returns a batch without operations that can follow started_batches_.
+  Batch create_batch(wire::TrafficClass traffic_class) const;
   Batch collect_batch(wire::TrafficClass traffic_class);
+  // Moves operations of traffic_class, or of all bulk classes, to the batch until it has about target_size.
+  void fill_batch(Batch& batch, wire::TrafficClass traffic_class, uint64_t target_size);
+  // The space in the segment that the batch is written to, or 0 if that is not prepared.
+  uint64_t get_batch_capacity(const Batch& batch) const;
   uint64_t get_remaining_segment_bytes() const;
   Task<Result<>> start_batch(Batch batch, uint8_t skipped_count = 0);
   Task<Result<>> write_batch(Batch& batch, BufferList buffers);
+  // Returns the latency of the sync, if that was a separate call.
+  Task<Result<std::optional<Duration>>> write_and_sync(const Batch& batch, BufferList buffers);
   void complete_batch(const Batch& batch);
   DeviceModel& get_device_model() const { return context_.options.device_activity->model; }
 
