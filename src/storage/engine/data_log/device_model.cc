@@ -56,12 +56,18 @@ void DeviceModel::record_write(const Write& write, Duration latency, std::option
     idle_latencies_.add_sample(latency);
     round_count_ = 0;
     probe_deadline_ = kNoDeadline;
-  } else if (sync_latency) {
+  } else if (write.size_ >= flow::kMinTransferSize / 2) {
     round_count_ += 1.0 / write.concurrent_count_;
     last_batch_latency_ = latency;
-    sync_latencies_.add_sample(*sync_latency);
-    const Duration fixed_cost = std::max(idle_latencies_.get_minimum(), *sync_latency);
-    record_transfer(write.size_, std::max<Duration>(latency - fixed_cost, 1us));
+    const Duration fixed_cost = std::max(idle_latencies_.get_minimum(), sync_latency.value_or(0s));
+    const Duration transfer_time = std::max<Duration>(latency - fixed_cost, 1us);
+    if (sync_latency) {
+      sync_latencies_.add_sample(*sync_latency);
+    }
+    // Without sync_latency, transfer_time may include a slow sync, so the sample is only a lower bound.
+    if (sync_latency || write.size_ / to_seconds(transfer_time) > bytes_per_second_) {
+      record_transfer(write.size_, transfer_time);
+    }
   }
   update_batch_size();
 }
