@@ -339,7 +339,11 @@ void CatchUpPass::store_cursor(uint64_t offset) {
     cursor.set_offset(offset);
     cursor.set_sequence(export_.get_snapshot().committed().sequence());
     *cursor.mutable_source_position() = wire::encode_position(source_position_);
-    replica_.set_copy_cursor(cursor);
+    // A pass that waits for the window would otherwise take device time from the pages of the others.
+    if (!replica_.is_partly_copied() ||
+        cursor.SerializeAsString() != replica_.get_attributes().copy_cursor().SerializeAsString()) {
+      replica_.set_copy_cursor(cursor);
+    }
   }
 }
 
