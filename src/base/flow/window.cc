@@ -4,6 +4,13 @@
 #include <span>
 
 namespace handoff::flow {
+namespace {
+
+// In one kBaseDelayPeriod. On a very slow device the standing queue lasts seconds, and adding it to the base
+// delay in each period would make the transfers time out.
+constexpr Duration kMaxBaseDelayIncrease = 500ms;
+
+}  // namespace
 
 Window::Permit::Permit(Window& window, uint64_t size)
     : window_(&window), size_(size), start_time_(get_time()) {
@@ -58,7 +65,8 @@ std::optional<Window::Permit> Window::try_acquire(uint64_t size) {
 void Window::record_round_trip(Duration delay) {
   if (const TimePoint now = get_time(); now >= base_period_end_time_) {
     base_period_end_time_ = now + kBaseDelayPeriod;
-    previous_base_delay_ = std::exchange(base_delay_, delay);
+    previous_base_delay_ = base_delay_;
+    base_delay_ = base_delay_ == Duration::max() ? delay : base_delay_ + kMaxBaseDelayIncrease;
   }
   base_delay_ = std::min(base_delay_, delay);
 }
