@@ -24,6 +24,8 @@ Task<Result<>> quiesce_and_flush(attachment::Attachment& attachment) {
   co_await attachment.get_access().quiesce_requests();
   co_await attachment.get_access().wait_for_reads();
   CO_RETURN_IF_ERROR(co_await attachment.get_disks().flush());
+  // The committed positions become the ends of the removed logs.
+  CO_RETURN_IF_ERROR(co_await attachment.get_ownership().wait_for_commits());
   co_return co_await attachment.get_ownership().wait_until_serving();
 }
 

@@ -98,6 +98,13 @@ Task<Result<>> OwnershipGroup::wait_until_serving() {
   co_return {};
 }
 
+Task<Result<>> OwnershipGroup::wait_for_commits() {
+  while (const replication::WindowRecord* record = holder_->get_logs().find_uncommitted_record()) {
+    CO_RETURN_IF_ERROR(co_await record->completion.wait());
+  }
+  co_return {};
+}
+
 std::optional<uint64_t> OwnershipGroup::start_lease_confirmation() {
   const replication::PoolContext& context = holder_->get_context();
   if (context.platform == wire::PLATFORM_PHYSICAL) {

@@ -82,6 +82,8 @@ class OwnershipGroup {
   void set_lease_observer(std::function<void(TimePoint)> observer);
   // Waits through release, abort and lease loss. Fails with kNotOwner once ownership has ended or is lost.
   Task<Result<>> wait_until_serving();
+  // Waits until no log has an uncommitted record, not even an empty one that no flush waits for.
+  Task<Result<>> wait_for_commits();
   // A virtual machine can be paused with its clocks, so its lease proves nothing about the present. There,
   // this sends heartbeats for a request that has just arrived, and returns the argument of
   // wait_for_lease_confirmation, which must succeed before the request is answered. Elsewhere it is nullopt.
