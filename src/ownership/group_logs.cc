@@ -122,7 +122,8 @@ bool GroupLogs::check_quorum_health() const {
 
 const replication::WindowRecord* GroupLogs::find_uncommitted_record() const {
   for (ReplicatedLog* log : owned_logs_) {
-    if (const replication::WindowRecord* record = log->find_leader()->find_last_uncommitted_record()) {
+    const replication::LogLeader* leader = log->find_leader();
+    if (const replication::WindowRecord* record = leader ? leader->find_last_uncommitted_record() : nullptr) {
       return record;
     }
   }

@@ -100,8 +100,8 @@ TEST_P(ContendedSyncTest, FlushesKeepUpAndTheDeviceStaysBusy) {
   fmt::print("server_count={} utilization={:.2f} flush_p50_ms={:.1f} flush_p99_ms={:.1f}\n", GetParam(),
              utilization, to_milliseconds(flush_latencies.get_duration_quantile(0.5)),
              to_milliseconds(latency));
-  EXPECT_GE(utilization, 0.8);
-  EXPECT_LT(latency, 80ms);
+  EXPECT_GE(utilization, 0.85);
+  EXPECT_LT(latency, 60ms);
 }
 
 INSTANTIATE_TEST_SUITE_P(Servers, ContendedSyncTest, testing::Values(1, 3));
