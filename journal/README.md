@@ -46,6 +46,7 @@ Add each new entry to this index. The grouping is model-labelled.
 - [Why windows drained slowly on separate machines](decisions/windows-on-separate-machines.md)
 - [Sharing a device between bulk data and urgent commits](decisions/device-scheduling.md)
 - [One model of the device, and overlapping batches](decisions/device-model.md)
+- [Batches on a device whose syncs slow down under load](decisions/saturated-device.md)
 
 ### Cache and NBD
 

@@ -1,0 +1,71 @@
+# Batches on a device whose syncs slow down under load
+
+On `saturated_device_wave.toml` (64 hosts, 840 VMs, 6 servers with 4 shards on one ext4 disk), `f59c5a9` stalled guests for seconds.
+Urgent batches now grow with the sync latency under load, and a shard has one guest batch in flight, which bulk data joins.
+
+## Cause
+
+Every batch was traced, on an otherwise idle 32-core virtual machine. Its disk wrote about 700 MiB/s in some periods and 280-400 in
+others, and the failure appeared only in the slow ones. Guests' flushes alone need about 240 MiB/s.
+
+- The model measured the fixed cost only while the server was idle: about 1 ms. Under load a batch took 5-40 ms, of which the sync had a
+  median of 39-50%. The model took all of that for transfer time, and shrank batches to 64 KiB. Where a probe queued behind another
+  server, it grew them to 4 MiB instead.
+- That size also limited guest batches. Two batches of one record in 20 ms are less than a busy shard's flushes, so their queue grew
+  for seconds.
+- Small, overlapping batches lowered the throughput. Three runs fit 470 MiB/s and 135 us for each batch (an **estimate**; the disk varied).
+
+The emulated device adds a constant sync latency, which syncs do not share, so none of this appears there.
+
+## Options on the real disk
+
+One row for each run, in milliseconds, with 0 violations. "Short" runs have a warm-up of 8 s and a cooldown of 1 s.
+
+| Variant | Pause p50; p99 | Longest stall | Bystanders' flush p99 | Drain, s |
+|---|---|---|---|---|
+| `1200ce2`, fast period | 17.0; 25.1 | 81 | 15 | 13.5 |
+| `1200ce2`, possibly beside the remains of a run that timed out | 47.8; 250.6 | 807 | 294 | 50.0 |
+| `1200ce2` | 21.2; 44.0 | 161 | 34 | 29.2 |
+| Merged, unchanged | 18.4; 50.6 | 2,212 | 1,275 | 24.9 |
+| | 16.9; 97.1 | 4,741 | 1,208 | 32.4 |
+| The same, fast period | 5.9; 10.9 | 81 | 13 | 14.5 |
+| Batches of at least 512 KiB | no result: the run timed out | | | |
+| Urgent batches of up to 1 MiB | 11.4; 32.8 | 365 | 155 | 28.1 |
+| That, and no overlap at all | 11.7; 36.6 | 89 | 49 | 27.6 |
+| A: the sync is measured separately, and the transfer time is at least half of it (short) | 8.0; 37.6 | 1,015 | 285 | 25.9 |
+| | 7.2; 79.3 | 2,672 | 453 | 28.7 |
+| The same, fast period | 6.0; 12.8 | 81 | 13 | 15.3 |
+| B: A with one guest batch, which bulk data fills up to the common size (short) | 6.2; 53.4 | 978 | 336 | 30.4 |
+| | 6.7; 64.9 | 3,978 | 872 | 50.8 |
+| | 5.5; 12.7 | 1,030 | 239 | 29.1 |
+
+## Options in simulation
+
+Simulated, one seed: `engine_test --gtest_filter='Servers/*'`, 12 shards of one server on a device of 200 MiB/s that runs one sync at a time.
+
+| Variant | Utilization | Flush p50; p99, ms |
+|---|---|---|
+| Unchanged | 0.41 | 478; 705 |
+| The sync is subtracted from the transfer time | 0.67 | 36; 52 |
+| That, and a transfer time of half a sync (A) | 0.90 | 49; 71 |
+| The same with a whole sync | 0.93 | 61; 103 |
+| A with one guest batch, and no bulk batch beside it | 0.65 | 16; 26 |
+| A without any overlap of guest and bulk batches | 0.61 | 14; 27 |
+| B | 0.87 | 19; 36 |
+| **B with urgent batches of up to 8 syncs, and bulk data on top of that** | 0.97 | 16; 41 |
+
+## Wrong guesses
+
+- **Measuring the sync is enough.** A and B passed in simulation and failed on the disk. There the write waits in the shared queue too, so the
+  ratio of write to sync does not depend on a batch's size, and any rule near that ratio collapses. Bulk batches may collapse, since they
+  should yield. Urgent ones need a factor far above the ratio.
+- **Only batches with a separate sync should update the bandwidth.** Without a backlog the estimate then never rose. The others now count
+  as lower bounds.
+- **Waits for new segments.** None exceeded 1 ms.
+- Not explained: the disk had 120-200 discards per second with two overlapping guest batches, and 10-16 at `1200ce2`. The guess is that
+  writes that complete out of order split extents, whose tree blocks ext4 then frees.
+
+## Costs
+
+A guest's flush can wait for another guest's batch, and a switchover for a guest batch of 8 sync latencies. Single flushes on an idle device
+still take one `RWF_DSYNC` write; their latency was not measured again.
