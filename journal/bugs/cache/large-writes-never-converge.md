@@ -12,3 +12,23 @@ reach.
 **Cost.** None.
 
 **Tests.** `ThrottleTest.LargeWritesAtTheDirtyLimitConverge`
+
+## The backlog converged, but the admission refused
+
+**How it showed.** The same workload, with the throttle that spaces replies: 3 of 3 transfers were refused with a commit
+latency of 123 ms. The unit test passed, because it ends at convergence.
+
+**Cause.** A converged backlog includes one write, and the admission flushed it. A flush queues all 4 MiB at once, so its
+duration became the commit latency, also in the instant without dirty data. The suspected bulk queue on the device was not
+the cause: behind background writeback, a commit takes 16 to 25 ms (simulated).
+
+| Change, each added to the previous | Result on 5 simulated seeds |
+|---|---|
+| No flush of a backlog that needs over a quarter of the pause deadline | 5 aborts at the deadline: without a flush, the estimate has no rate |
+| No admission with such a backlog | 3 admitted after 26.7 s, 2 refused: the reply left before the last record's commit |
+| The reply to a large write waits for an empty backlog, not for half of the target | 5 admitted after 5.4 to 5.9 s |
+
+Under `--bandwidth` the first two changes do not apply, because only the flush is exempt from the limit. With them,
+`PauseTest.BurstDuringConvergenceOnlyDelaysATransfer` was refused.
+
+**Tests.** `PauseTest.TransferIsAdmittedBetweenLargeWrites`

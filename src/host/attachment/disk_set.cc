@@ -26,6 +26,7 @@ cache::WritebackStatus DiskSet::get_writeback_status() const {
     total.committed_bytes += status.committed_bytes;
     total.writeback_bytes_per_second += status.writeback_bytes_per_second;
     total.flush_bytes_per_second += status.flush_bytes_per_second;
+    total.has_bandwidth_limit |= status.has_bandwidth_limit;
     total.queueing_duration += status.queueing_duration;
     max_latency = std::max(max_latency, status.estimated_flush_duration - status.queueing_duration);
     total.held_reply_duration = std::max(total.held_reply_duration, status.held_reply_duration);

@@ -57,6 +57,15 @@ std::string describe_stalls(const attachment::StallHistory& history, std::string
       format_duration(attachment::StallHistory::kWindow), format_duration(stalls.longest_duration));
 }
 
+// A converged backlog can include a large write. A flush queues all of it at once, so its duration becomes
+// the commit latency, which counts twice against half of pause_deadline. Background writeback keeps the queue
+// short, so the admission leaves it a backlog above this limit, unless a bandwidth limit slows it.
+bool exceeds_flush_limit(const cache::WritebackStatus& status, Duration pause_deadline) {
+  return !status.has_bandwidth_limit && status.flush_bytes_per_second > 0 &&
+         status.dirty_bytes > std::max<double>(flow::kQueueBudget, status.flush_bytes_per_second *
+                                                                       to_seconds(pause_deadline / 4));
+}
+
 // While QEMU loads the device state, it rebuilds the address space of every vCPU and PCI device 12 times, and
 // 4 more times for each such device. The constant is from QEMU 10 under emulation. QEMU does as much when it
 // starts, so a quick start shows that the destination is faster.
@@ -127,6 +136,11 @@ Task<Result<>> Admission::wait_until_pause_fits() {
     if (wait_reason_.empty() && !check) {
       wait_reason_ = check.error().message;
     }
+    // Only a flush measures the rate in estimated_flush_duration.
+    if (const cache::WritebackStatus status = disks_.get_writeback_status();
+        wait_reason_.empty() && exceeds_flush_limit(status, pause_deadline_)) {
+      wait_reason_ = "writing back: " + describe_writeback(status);
+    }
     if (wait_reason_.empty() && waited < timeout_) {
       wait_reason_ = describe_excess_delay(waited / kBudgetGrowthDivisor);
     }
@@ -193,7 +207,9 @@ Task<Result<>> Admission::flush_and_check_destination() {
   std::vector<Task<Result<>>> tasks;
   tasks.push_back(check_destination());
   // Leaves the pause only what the guest writes during this flush.
-  if (disks_.get_writeback_status().is_converged && is_guard_enabled("final_flush")) {
+  if (const cache::WritebackStatus status = disks_.get_writeback_status();
+      status.is_converged && !exceeds_flush_limit(status, pause_deadline_) &&
+      is_guard_enabled("final_flush")) {
     tasks.push_back(run_with_timeout(disks_.flush(), pause_deadline_ / 2, "flush"));
   }
   co_return (co_await collect_results(std::move(tasks))).front();

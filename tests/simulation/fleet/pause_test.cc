@@ -400,6 +400,36 @@ TEST(PauseTest, BurstDuringConvergenceOnlyDelaysATransfer) {
   expect_short_pause(fleet.run(transfer.wait()).value().status());
 }
 
+// Storage needs longer than the pause deadline for each write, so only the time between two of them fits.
+TEST(PauseTest, TransferIsAdmittedBetweenLargeWrites) {
+  constexpr uint64_t kWriteBlockCount = 4 * kMiB / kBlockSize;
+  TestFleet fleet(kSlowDevices);
+  fleet.create_disk(kDiskName, kGiB, /*has_base_image=*/false);
+  DiskClient client = fleet.connect(fleet.attach_disk(fleet.source));
+  uint64_t write_count = 0;
+  const auto write_next_range = [&] {
+    return client.write_blocks(write_count++ % 128 * kWriteBlockCount, 'a', kWriteBlockCount);
+  };
+  while (write_count < 8) {
+    ASSERT_OK(write_next_range());
+  }
+  const Future<Result<v1::Migration>> transfer;
+  TaskScope scope;
+  fleet.get_operator_node().call([&] {
+    scope.spawn([&]() -> Task<> {
+      transfer.set_value(co_await fleet.start_transfer(kDiskName, fleet.destination.get_name()));
+    });
+  });
+  // A completed transfer closes the connection.
+  while (!transfer.is_ready() && write_next_range()) {
+  }
+
+  const wire::MigrationStatus status = fleet.run(transfer.wait()).value().status();
+  expect_short_pause(status);
+  // The throttle holds each reply for 270 ms, which the admission's budget covers after 5.4 s.
+  EXPECT_LT(Duration(status.phase_durations_ns(wire::MIGRATION_PHASE_ADMIT)), 10s);
+}
+
 TEST(PauseTest, WritebackAndTheHotSetShareTheBandwidthLimit) {
   TestFleet fleet({.cache = {.capacity_bytes = 64 * kMiB}});
   fleet.create_disk(kDiskName, kGiB, /*has_base_image=*/false);

@@ -21,6 +21,8 @@ struct WritebackStatus {
   double writeback_bytes_per_second = 0;
   // The same without a migration's bandwidth limit, which does not apply to the final flush.
   double flush_bytes_per_second = 0;
+  // Applies to background writeback, not to a flush.
+  bool has_bandwidth_limit = false;
   Duration estimated_flush_duration{};
   // The part of that estimate for data beyond what is in flight during one commit latency. Disks that share a
   // link add these durations, and overlap the rest.

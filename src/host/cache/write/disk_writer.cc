@@ -157,6 +157,7 @@ WritebackStatus DiskWriter::get_writeback_status() const {
       .committed_bytes = meter.committed_bytes,
       .writeback_bytes_per_second = meter.sustained.get_bytes_per_second(),
       .flush_bytes_per_second = meter.estimate_flush_rate(),
+      .has_bandwidth_limit = writeback_.has_bandwidth_limit(),
       .estimated_flush_duration = latency + transfer_duration,
       .queueing_duration = std::max<Duration>(transfer_duration - latency, 0s),
       .held_reply_duration = throttle_.get_held_reply_duration(),

@@ -78,7 +78,8 @@ TimePoint WriteThrottle::get_reply_time() const {
     // The guest needs instants without dirty data in which it can be stopped. A reply at the commit itself
     // would bring the next write just ahead of the stop.
     const TimePoint idle_end_time = writeback_.get_meter().last_commit_time + flow::kTargetDelay / 2;
-    return std::clamp(pressure > 0 ? kNoDeadline : idle_end_time, get_paced_time(1),
+    const bool is_dirty = dirty_blocks_.get_backlog().block_count > 0;
+    return std::clamp(is_dirty ? kNoDeadline : idle_end_time, get_paced_time(1),
                       get_paced_time(flow::kMinThrottleFactor));
   }
   // Starting above 1 corrects an underestimated rate.
