@@ -66,3 +66,15 @@ The last two guard stored data, so they were also run with every node of 0.1 sto
 |---|---|---|
 | Two replicas lack a flushed extent, and the third is down. | The attachment was rejected, because the catalog's creation waits for that server. After its return, the read had the flushed version. | `LegacyDataTest.TwoIncompleteReplicasWaitForTheThirdExceptForLaterWrites` |
 | One replica has a lost branch. | No replica was overwritten. The block read as `EIO`, and the log counted as damaged. | `LegacyDataTest.NewerVersionOnOneReplicaIsAConflictUntilAnOverwrite` |
+
+## After the merge of f59c5a9
+
+At `230ec12e`, with up to ten at a time and a load average of 30 to 140, 134 of the 141 passed. The 8 scripts for libvirt domains passed at `a34492b9`, with libvirt 9 and 11.
+The three scripts that no longer apply failed in their setup, as before. The other four:
+
+| Script | Result | What checks the case |
+|---|---|---|
+| `large_writes_never_converge` | A regression: admission took the flush of a whole 4 MiB write as the commit latency. It passes since `0cc3ac46`, but the transfer takes about 40 s, against 16 s at `00866bfb`. | `PauseTest.TransferIsAdmittedBetweenLargeWrites` |
+| `pause_grows_with_vcpus_and_disks` | Four of six migrations aborted at 261 to 270 ms. In two repetitions, all were refused without a pause, which passes. It was marginal in 0.2.0 too. | Nothing. No pause reached 300 ms. |
+| `second_owner_after_etcd_restore` | Its setup expects a new disk on the three newest servers, and placement is now more random. | The test in the table above |
+| `restore_old_backup_during_upgrade` | Its setup runs servers of version 0.1 beside a current controller, which is no longer supported. | `test_upgrade.py`, from 0.2.0 |
