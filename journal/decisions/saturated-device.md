@@ -2,6 +2,26 @@
 
 On `saturated_device_wave.toml` (64 hosts, 840 VMs, 6 servers with 4 shards on one ext4 disk), `f59c5a9` stalled guests for seconds.
 Urgent batches now grow with the sync latency under load, and a shard has one guest batch in flight, which bulk data joins.
+That ended the stalls of seconds, but **bystanders' flushes and the drain are still slower than at `1200ce2`**.
+
+## Result
+
+The unchanged scenario, alternating on an idle 32-core virtual machine with ext4, with 0 violations. Cells list the runs in order.
+
+| Milliseconds | `1200ce2` | `ac172b6a` |
+|---|---|---|
+| Disk: pause p50 | 18.5, 18.7, 19.0 | 6.9, 6.8, 6.9 |
+| Disk: pause p99 | 40, 41, 45 | 58, 31, 31 |
+| Disk: longest stall | 160, 319, 160 | 253, 253, 276 |
+| Disk: bystanders' flush p99 | 32, 214, 44 | 124, 168, 103 |
+| Disk: drain, s | 19.4, 21.2, 22.3 | 27.7, 29.2, 25.8 |
+| tmpfs, one run: pause p50; p99 | not run | 5.2; 10.9 |
+
+These runs were not traced, so the cause of the remaining gap is unknown. The candidates are untested:
+
+- Each shard keeps bulk data in the device however long its queue is. `1200ce2` delayed bulk batches, and had about 10 of 24 shards writing.
+- `AppendMeter` and the hosts' record size still use the bulk batch size for guest flushes, so their windows take a batch for a queue.
+- The one run without any overlap had a flush p99 of 49 ms. Its effect on the pause in a tmpfs was not measured.
 
 ## Cause
 
