@@ -70,6 +70,7 @@ The last two guard stored data, so they were also run with every node of 0.1 sto
 ## After the merge of f59c5a9
 
 At `230ec12e`, with up to ten at a time and a load average of 30 to 140, 134 of the 141 passed. The 8 scripts for libvirt domains passed at `a34492b9`, with libvirt 9 and 11.
+At `3d21efdf`, two of those failed once in their setup and passed when repeated: `qemu-img` could not time a key derivation, and a destination's QEMU closed its monitor during `virsh migrate`, for an unknown reason.
 The three scripts that no longer apply failed in their setup, as before. The other four:
 
 | Script | Result | What checks the case |

@@ -15,9 +15,19 @@ The unchanged scenario, alternating on an idle 32-core virtual machine with ext4
 | Disk: longest stall | 160, 319, 160 | 253, 253, 276 |
 | Disk: bystanders' flush p99 | 32, 214, 44 | 124, 168, 103 |
 | Disk: drain, s | 19.4, 21.2, 22.3 | 27.7, 29.2, 25.8 |
-| tmpfs, one run: pause p50; p99 | not run | 5.2; 10.9 |
 
-These runs were not traced, so the cause of the remaining gap is unknown. The candidates are untested:
+With the data in a tmpfs, alternating, with 0 violations and no VM left behind. The machine's share of its host varied, and only the pause's ranges do not overlap.
+As the scenario's header says, `1200ce2` ran with two steps and without populated memory.
+
+| Milliseconds | `1200ce2` | `3d21efdf` |
+|---|---|---|
+| Pause p50 | 21.3, 19.8, 13.9 | 6.6, 5.1, 9.4 |
+| Pause p99 | 40.8, 43.6, 24.6 | 14.3, 10.9, 22.5 |
+| Longest stall | 192, 262, 83 | 82, 80, 82 |
+| Bystanders' flush p99 | 34, 86, 13 | 17, 15, 28 |
+| Drain, s | 20.5, 17.3, 15.1 | 14.8, 14.6, 16.4 |
+
+The runs on the disk were not traced, so the cause of the remaining gap is unknown. The candidates are untested:
 
 - Each shard keeps bulk data in the device however long its queue is. `1200ce2` delayed bulk batches, and had about 10 of 24 shards writing.
 - `AppendMeter` and the hosts' record size still use the bulk batch size for guest flushes, so their windows take a batch for a queue.
@@ -39,7 +49,7 @@ The emulated device adds a constant sync latency, which syncs do not share, so n
 
 ## Options on the real disk
 
-One row for each run, in milliseconds, with 0 violations. "Short" runs have a warm-up of 8 s and a cooldown of 1 s.
+The variants and the tracing are in the history of commit `5246ec4e`. One row for each run, in milliseconds, with 0 violations. "Short" runs have a warm-up of 8 s and a cooldown of 1 s.
 
 | Variant | Pause p50; p99 | Longest stall | Bystanders' flush p99 | Drain, s |
 |---|---|---|---|---|
