@@ -18,7 +18,7 @@ DeviceModel::Write::Write(DeviceModel& model, uint64_t size, bool is_urgent)
 
 Duration DeviceModel::get_fixed_cost() const {
   const std::lock_guard lock(mutex_);
-  return fixed_cost_;
+  return idle_latencies_.get_median();
 }
 
 DeviceModel::BacklogAction DeviceModel::get_backlog_action(TimePoint now) {
@@ -41,21 +41,27 @@ DeviceModel::BacklogAction DeviceModel::get_backlog_action(TimePoint now) {
   return {.delay = std::min(probe_deadline_ - now, get_transfer_time() / 4)};
 }
 
-void DeviceModel::record_write(const Write& write, Duration latency) {
+void DeviceModel::LatencyHistory::add_sample(Duration latency) {
+  samples_.at(sample_count_++ % samples_.size()) = latency;
+  auto copy = samples_;
+  const auto sorted = std::span(copy).first(std::min(sample_count_, copy.size()));
+  std::ranges::sort(sorted);
+  minimum_ = sorted.front();
+  median_ = sorted[(sorted.size() - 1) / 2];
+}
+
+void DeviceModel::record_write(const Write& write, Duration latency, std::optional<Duration> sync_latency) {
   const std::lock_guard lock(mutex_);
   if (write.size_ == kBlockSize && write.concurrent_count_ == 1) {
-    idle_latencies_.at(idle_write_count_++ % idle_latencies_.size()) = latency;
-    auto latencies = idle_latencies_;
-    const auto samples = std::span(latencies).first(std::min(idle_write_count_, latencies.size()));
-    std::ranges::sort(samples);
-    fixed_cost_ = samples[(samples.size() - 1) / 2];
-    // An outdated high cost makes the batches too long, so a much lower sample is confirmed after one round.
-    round_count_ = latency < fixed_cost_ / 2 ? flow::kProbeIntervalRoundCount - 1 : 0;
+    idle_latencies_.add_sample(latency);
+    round_count_ = 0;
     probe_deadline_ = kNoDeadline;
-  } else if (write.size_ >= flow::kMinTransferSize / 2) {
+  } else if (sync_latency) {
     round_count_ += 1.0 / write.concurrent_count_;
     last_batch_latency_ = latency;
-    record_transfer(write.size_, std::max<Duration>(latency - fixed_cost_, 1us));
+    sync_latencies_.add_sample(*sync_latency);
+    const Duration fixed_cost = std::max(idle_latencies_.get_minimum(), *sync_latency);
+    record_transfer(write.size_, std::max<Duration>(latency - fixed_cost, 1us));
   }
   update_batch_size();
 }
@@ -78,8 +84,9 @@ void DeviceModel::record_transfer(uint64_t size, Duration duration) {
 
 Duration DeviceModel::get_transfer_time() const {
   const bool has_urgent_writes = last_urgent_time_ > get_time() - flow::kFlowIdleTimeout;
-  return std::max<Duration>(has_urgent_writes ? flow::kBatchTransferTime : flow::kUrgentTargetDelay,
-                            flow::kAmortizationFactor * fixed_cost_);
+  // A sync may write the data of every batch, so a multiple of its latency would grow without bound.
+  return std::max({has_urgent_writes ? flow::kBatchTransferTime : flow::kUrgentTargetDelay,
+                   flow::kAmortizationFactor * idle_latencies_.get_minimum(), sync_latencies_.get_median()});
 }
 
 }  // namespace handoff::engine

@@ -3,6 +3,7 @@
 #include <array>
 #include <atomic>
 #include <mutex>
+#include <optional>
 
 #include "base/flow/constants.h"
 
@@ -10,7 +11,8 @@ namespace handoff::engine {
 
 // What a durable write costs on one device: latency = fixed cost + size / bandwidth. The bandwidth is that of
 // one shard beside the others, so the batches of all shards together occupy the device for the transfer time.
-// Thread-safe: the engines of a server share one. journal/device-model.md has the measurements.
+// The fixed cost is measured on the idle device, and as the sync latency under load, which can be many times
+// that. Thread-safe: the engines of a server share one. journal/device-model.md has the measurements.
 class DeviceModel {
  public:
   // Counts as in flight until its destruction.
@@ -21,8 +23,11 @@ class DeviceModel {
     Write(const Write&) = delete;
     Write& operator=(const Write&) = delete;
 
-    // Updates the model with the latency of a write that succeeded.
-    void complete(Duration latency) const { model_.record_write(*this, latency); }
+    // Updates the model with the latency of a write that succeeded. sync_latency is the part of it that a
+    // separate sync took.
+    void complete(Duration latency, std::optional<Duration> sync_latency) const {
+      model_.record_write(*this, latency, sync_latency);
+    }
 
    private:
     friend DeviceModel;
@@ -35,6 +40,7 @@ class DeviceModel {
 
   // The size of a batch that one shard transfers in the transfer time.
   uint64_t get_batch_size() const { return batch_size_.load(std::memory_order_relaxed); }
+  // The typical latency of one block on the idle device.
   Duration get_fixed_cost() const;
 
   // On a saturated device, queueing cannot be told from the fixed cost. So the shards let the device drain
@@ -48,7 +54,22 @@ class DeviceModel {
   BacklogAction get_backlog_action(TimePoint now);
 
  private:
-  void record_write(const Write& write, Duration latency);
+  // The latest samples of a latency.
+  class LatencyHistory {
+   public:
+    void add_sample(Duration latency);
+    // Both are 0 until the first sample.
+    Duration get_minimum() const { return minimum_; }
+    Duration get_median() const { return median_; }
+
+   private:
+    std::array<Duration, 5> samples_{};
+    size_t sample_count_ = 0;
+    Duration minimum_{};
+    Duration median_{};
+  };
+
+  void record_write(const Write& write, Duration latency, std::optional<Duration> sync_latency);
   void record_transfer(uint64_t size, Duration duration);
   Duration get_transfer_time() const;
   void update_batch_size();
@@ -57,11 +78,10 @@ class DeviceModel {
   std::atomic<uint64_t> batch_size_ = flow::kMinTransferSize;
 
   mutable std::mutex mutex_;
-  // Of the latest single blocks that were written to the idle device. fixed_cost_ is their median. Their
-  // minimum would leave part of it in every transfer time, which shrinks the batches further and further.
-  std::array<Duration, 5> idle_latencies_{};
-  size_t idle_write_count_ = 0;
-  Duration fixed_cost_{};
+  // Of single blocks that were written while this server had no other write in flight. Only the minimum sizes
+  // batches, because the others may have queued behind the writes of other programs.
+  LatencyHistory idle_latencies_;
+  LatencyHistory sync_latencies_;
   double bytes_per_second_ = flow::kMinTransferSize / to_seconds(flow::kBatchTransferTime);
   // Since the last of idle_latencies_. In a round, each writing shard completes one batch.
   double round_count_ = 0;

@@ -179,8 +179,9 @@ LogWriter::Batch LogWriter::collect_batch(wire::TrafficClass traffic_class) {
     batch.payload_size += next->payload.size();
     batch.writes.push_back(queue_.pop(next->stream_id));
   }
+  batch.is_full = queue_.find_first(traffic_class) != nullptr;
   if (!is_bulk(traffic_class)) {
-    full_urgent_batch_count_ = queue_.find_first(traffic_class) != nullptr ? full_urgent_batch_count_ + 1 : 0;
+    full_urgent_batch_count_ = batch.is_full ? full_urgent_batch_count_ + 1 : 0;
   }
   return batch;
 }
@@ -221,13 +222,26 @@ Task<Result<>> LogWriter::start_batch(Batch batch, uint8_t skipped_count) {
   co_return {};
 }
 
-Task<Result<>> LogWriter::write_batch(Batch& batch, BufferList buffers) {
+Task<Result<std::optional<Duration>>> LogWriter::write_and_sync(const Batch& batch, BufferList buffers) {
   const std::shared_ptr<File> file = segments_.find_segment(get_segment_id(batch.header.address))->file;
-  const Result<> written =
-      co_await file->write_durably_at(get_segment_offset(batch.header.address), std::move(buffers));
+  const uint64_t offset = get_segment_offset(batch.header.address);
+  // One call is faster, but only two tell the sync from the transfer. The batches of a backlog measure both.
+  const bool is_backlog = is_bulk(batch.traffic_class) || batch.is_full;
+  if (!is_backlog || batch.get_size() < flow::kMinTransferSize / 2) {
+    CO_RETURN_IF_ERROR(co_await file->write_durably_at(offset, std::move(buffers)));
+    co_return std::nullopt;
+  }
+  CO_RETURN_IF_ERROR(co_await file->write_at(offset, std::move(buffers)));
+  const TimePoint sync_start_time = get_time();
+  CO_RETURN_IF_ERROR(co_await file->sync_data());
+  co_return get_time() - sync_start_time;
+}
+
+Task<Result<>> LogWriter::write_batch(Batch& batch, BufferList buffers) {
+  const Result<std::optional<Duration>> sync_latency = co_await write_and_sync(batch, std::move(buffers));
   const std::unique_ptr<DeviceModel::Write> device_write = std::move(batch.device_write);
-  CO_RETURN_IF_ERROR(written);
-  device_write->complete(get_time() - batch.start_time);
+  CO_RETURN_IF_ERROR(sync_latency);
+  device_write->complete(get_time() - batch.start_time, *sync_latency);
   batch.is_durable = true;
   while (context_.status && !started_batches_.empty() && started_batches_.front().is_durable) {
     complete_batch(started_batches_.front());

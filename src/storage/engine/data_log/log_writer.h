@@ -47,6 +47,8 @@ class LogWriter {
     std::vector<QueuedWrite> writes{};
     uint64_t prefix_size = kBatchHeaderSize;
     uint64_t payload_size = 0;
+    // Its class has further operations that did not fit.
+    bool is_full = false;
     // These are set when its write starts.
     BatchHeader header{};
     format::OperationList list{};
@@ -72,6 +74,8 @@ class LogWriter {
   uint64_t get_remaining_segment_bytes() const;
   Task<Result<>> start_batch(Batch batch, uint8_t skipped_count = 0);
   Task<Result<>> write_batch(Batch& batch, BufferList buffers);
+  // Returns the latency of the sync, if that was a separate call.
+  Task<Result<std::optional<Duration>>> write_and_sync(const Batch& batch, BufferList buffers);
   void complete_batch(const Batch& batch);
   DeviceModel& get_device_model() const { return context_.options.device_activity->model; }
 
