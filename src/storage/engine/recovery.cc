@@ -112,10 +112,18 @@ class LogReplay {
     co_return true;
   }
 
+  void record_dropped_logs(const format::BatchLogs& logs) {
+    for (const uint64_t log_id : logs.log_ids()) {
+      engine_.torn_log_ids.emplace(log_id);
+    }
+  }
+
+  // Also records the batch's dropped predecessors, which may be unreadable. Precondition: head_ is final.
   void record_dropped_batch(const StoredBatch& batch) {
-    for (const format::Operation& operation : batch.list.operations()) {
-      if (!operation.has_rewrite()) {
-        engine_.torn_log_ids.emplace(operation.log_id());
+    record_dropped_logs(get_batch_logs(batch.header, batch.list));
+    for (const format::BatchLogs& logs : batch.list.overlapped_batches()) {
+      if (logs.batch_number() > head_.batch_count) {
+        record_dropped_logs(logs);
       }
     }
   }

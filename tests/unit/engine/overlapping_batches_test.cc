@@ -107,6 +107,25 @@ TEST_F(OverlappingBatchesTest, ReportsTheAcknowledgedSuccessorOfACorruptOperatio
   EXPECT_FALSE(engine->has_dropped_mutation(kOtherLogId));
 }
 
+TEST_F(OverlappingBatchesTest, ReportsTheLogsOfAnAcknowledgedBatchWithACorruptOperationListAsDroppedOnce) {
+  write_acknowledged_overlapping_records();
+  ASSERT_EQ(disk.corrupt_pattern("first"), 1);
+  ASSERT_OK(restart_engine(sim::PowerLossMode::kKeepUnsynced));
+  ASSERT_TRUE(engine->find_log(kLogId)->tail.empty());
+  EXPECT_TRUE(engine->has_dropped_mutation(kLogId));
+  ASSERT_OK(restart_engine(sim::PowerLossMode::kKeepUnsynced));
+  EXPECT_FALSE(engine->has_dropped_mutation(kLogId));
+}
+
+TEST_F(OverlappingBatchesTest, DoesNotReportTheIntactPredecessorOfADroppedBatch) {
+  write_acknowledged_overlapping_records();
+  corrupt_data(2);
+  ASSERT_OK(restart_engine(sim::PowerLossMode::kKeepUnsynced));
+  EXPECT_EQ(get_attributes(), "first");
+  EXPECT_FALSE(engine->has_dropped_mutation(kLogId));
+  EXPECT_TRUE(engine->has_dropped_mutation(kOtherLogId));
+}
+
 TEST_F(OverlappingBatchesTest, RaisedBacklogSharesItsClassWithOtherLogs) {
   disk.get_options().bytes_per_second = 4 * kMiB;
   for (uint64_t index = 0; index < 32; ++index) {

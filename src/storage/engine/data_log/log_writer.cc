@@ -110,8 +110,8 @@ Task<Result<>> LogWriter::dispatch_batches() {
     if (action.delay > 0s) {
       co_await state_changed_.wait_until(get_time() + action.delay);
     } else {
-      CO_RETURN_IF_ERROR(
-          co_await start_batch(action.should_probe ? Batch{*traffic_class} : collect_batch(*traffic_class)));
+      CO_RETURN_IF_ERROR(co_await start_batch(action.should_probe ? create_batch(*traffic_class)
+                                                                  : collect_batch(*traffic_class)));
     }
   }
   co_return {};
@@ -152,8 +152,17 @@ size_t LogWriter::count_started_batches(wire::TrafficClass traffic_class) const 
   });
 }
 
-LogWriter::Batch LogWriter::collect_batch(wire::TrafficClass traffic_class) {
+LogWriter::Batch LogWriter::create_batch(wire::TrafficClass traffic_class) const {
   Batch batch{traffic_class};
+  for (const Batch& started : started_batches_) {
+    *batch.list.add_overlapped_batches() = get_batch_logs(started.header, started.list);
+  }
+  batch.prefix_size += batch.list.ByteSizeLong();
+  return batch;
+}
+
+LogWriter::Batch LogWriter::collect_batch(wire::TrafficClass traffic_class) {
+  Batch batch = create_batch(traffic_class);
   uint64_t max_size = get_remaining_segment_bytes();
   const uint64_t target_size = get_target_size();
   while (batch.writes.size() < kMaxBatchOperationCount) {

@@ -49,9 +49,10 @@ class LogWriter {
     uint64_t payload_size = 0;
     // Its class has further operations that did not fit.
     bool is_full = false;
+    // The operations move here when its write starts.
+    format::OperationList list{};
     // These are set when its write starts.
     BatchHeader header{};
-    format::OperationList list{};
     TimePoint start_time{};
     std::unique_ptr<DeviceModel::Write> device_write{};
     bool is_durable = false;
@@ -70,6 +71,8 @@ class LogWriter {
   std::optional<wire::TrafficClass> select_class() const;
   std::optional<wire::TrafficClass> select_bulk_class() const;
   size_t count_started_batches(wire::TrafficClass traffic_class) const;
+  // Returns a batch without operations that can follow started_batches_.
+  Batch create_batch(wire::TrafficClass traffic_class) const;
   Batch collect_batch(wire::TrafficClass traffic_class);
   uint64_t get_remaining_segment_bytes() const;
   Task<Result<>> start_batch(Batch batch, uint8_t skipped_count = 0);

@@ -2,6 +2,7 @@
 
 #include <boost/endian/arithmetic.hpp>
 #include <cstring>
+#include <set>
 
 #include "base/memory/checksum.h"
 #include "storage/engine/format/record_format.h"
@@ -70,6 +71,19 @@ void LogHead::advance_past_batch(const BatchHeader& header, const format::Operat
   batch_count = header.number + header.skipped_count;
   address = header.address + header.get_size();
   durable_counter += std::ranges::any_of(list.operations(), is_mutation) ? 1 : 0;
+}
+
+format::BatchLogs get_batch_logs(const BatchHeader& header, const format::OperationList& list) {
+  std::set<uint64_t> log_ids;
+  for (const format::Operation& operation : list.operations()) {
+    if (!operation.has_rewrite()) {
+      log_ids.insert(operation.log_id());
+    }
+  }
+  format::BatchLogs logs;
+  logs.set_batch_number(header.number);
+  logs.mutable_log_ids()->Add(log_ids.begin(), log_ids.end());
+  return logs;
 }
 
 Buffer prepare_payload(const BufferList& payload, format::Operation& operation) {

@@ -43,6 +43,9 @@ struct LogHead {
   void advance_past_batch(const BatchHeader& header, const format::OperationList& list);
 };
 
+// Returns the distinct logs that are suspect if recovery drops the batch.
+format::BatchLogs get_batch_logs(const BatchHeader& header, const format::OperationList& list);
+
 // Returns `payload` aligned and zero-padded for direct I/O, and stores its checksums in `operation`.
 Buffer prepare_payload(const BufferList& payload, format::Operation& operation);
 // Returns false unless `blocks` has exactly these checksums.
