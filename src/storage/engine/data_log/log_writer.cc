@@ -1,6 +1,7 @@
 #include "storage/engine/data_log/log_writer.h"
-
+#include "storage/engine/trace.h"
 namespace handoff::engine {
+static const long kPolicy = get_switch("POLICY", 0);
 namespace {
 
 // Keeps a batch below IOV_MAX buffers.
@@ -121,16 +122,24 @@ std::optional<wire::TrafficClass> LogWriter::select_class() const {
   std::optional<wire::TrafficClass> bulk_class =
       count_started_batches(wire::TRAFFIC_CLASS_WRITEBACK) == 0 ? select_bulk_class() : std::nullopt;
   for (const wire::TrafficClass traffic_class : {wire::TRAFFIC_CLASS_SWITCHOVER, wire::TRAFFIC_CLASS_GUEST}) {
+    const bool is_guest = traffic_class == wire::TRAFFIC_CLASS_GUEST;
+    const size_t started = count_started_batches(traffic_class);
     if (queue_.find_first(traffic_class) == nullptr) {
+      if (kPolicy >= 1 && is_guest && started > 0 && bulk_class && shares_.get_tag(*bulk_class) > shares_.get_tag(traffic_class) - 1) bulk_class.reset();
       continue;
     }
-    if (count_started_batches(traffic_class) < kMaxUrgentBatchCount) {
+    if (kPolicy == 2 && is_guest) {
+      if (started + count_started_batches(wire::TRAFFIC_CLASS_WRITEBACK) > 0) return std::nullopt;
+      if (bulk_class && shares_.get_tag(*bulk_class) < shares_.get_tag(traffic_class) - 65536) return bulk_class;
+    }
+    if (started < (kPolicy >= 1 && is_guest ? 1 : kMaxUrgentBatchCount)) {
       return traffic_class;
     }
     if (bulk_class && shares_.get_tag(*bulk_class) > shares_.get_tag(traffic_class)) {
       bulk_class.reset();
     }
   }
+  if (kPolicy == 2 && count_started_batches(wire::TRAFFIC_CLASS_GUEST) > 0) return std::nullopt;
   return bulk_class;
 }
 
@@ -252,6 +261,8 @@ Task<Result<>> LogWriter::write_batch(Batch& batch, BufferList buffers) {
   CO_RETURN_IF_ERROR(sync_latency);
   device_write->complete(get_time() - batch.start_time, *sync_latency);
   batch.is_durable = true;
+  { TimePoint oldest = batch.start_time; for (auto& w : batch.writes) oldest = std::min(oldest, w.submit_time);
+  write_trace("B", to_us(batch.start_time.time_since_epoch()), to_us(get_time() - batch.start_time), batch.header.get_size(), int(batch.traffic_class), batch.writes.size(), to_us(batch.start_time - oldest), get_target_size(), to_us(get_device_model().get_fixed_cost()), to_us(sync_latency->value_or(0s))); }
   while (context_.status && !started_batches_.empty() && started_batches_.front().is_durable) {
     complete_batch(started_batches_.front());
     started_batches_.pop_front();
