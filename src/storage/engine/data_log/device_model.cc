@@ -5,7 +5,9 @@
 
 #include "base/io/executor.h"
 
+#include "storage/engine/trace.h"
 namespace handoff::engine {
+static const long kSync = get_switch("SYNC", 100);
 
 DeviceModel::Write::Write(DeviceModel& model, uint64_t size, bool is_urgent)
     : model_(model), size_(size), concurrent_count_(++model.write_count_) {
@@ -86,7 +88,7 @@ Duration DeviceModel::get_transfer_time() const {
   const bool has_urgent_writes = last_urgent_time_ > get_time() - flow::kFlowIdleTimeout;
   // A sync may write the data of every batch, so a multiple of its latency would grow without bound.
   return std::max({has_urgent_writes ? flow::kBatchTransferTime : flow::kUrgentTargetDelay,
-                   flow::kAmortizationFactor * idle_latencies_.get_minimum(), sync_latencies_.get_median()});
+                   flow::kAmortizationFactor * idle_latencies_.get_minimum(), sync_latencies_.get_median() * kSync / 100});
 }
 
 }  // namespace handoff::engine
