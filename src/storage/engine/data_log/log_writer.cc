@@ -125,7 +125,7 @@ std::optional<wire::TrafficClass> LogWriter::select_class() const {
     const bool is_guest = traffic_class == wire::TRAFFIC_CLASS_GUEST;
     const size_t started = count_started_batches(traffic_class);
     if (queue_.find_first(traffic_class) == nullptr) {
-      if (kPolicy >= 1 && is_guest && started > 0 && bulk_class && shares_.get_tag(*bulk_class) > shares_.get_tag(traffic_class) - 1) bulk_class.reset();
+      if (kPolicy >= 1 && is_guest && started > 0 && bulk_class && shares_.get_tag(*bulk_class) > shares_.get_tag(traffic_class)) bulk_class.reset();
       continue;
     }
     if (kPolicy == 2 && is_guest) {
@@ -175,8 +175,8 @@ LogWriter::Batch LogWriter::collect_batch(wire::TrafficClass traffic_class) {
   uint64_t max_size = get_remaining_segment_bytes();
   const uint64_t target_size = get_target_size();
   while (batch.writes.size() < kMaxBatchOperationCount) {
-    const wire::TrafficClass next_class =
-        is_bulk(traffic_class) ? select_bulk_class().value_or(traffic_class) : traffic_class;
+    const bool takes_bulk = is_bulk(traffic_class) || (kPolicy == 3 && traffic_class == wire::TRAFFIC_CLASS_GUEST && queue_.find_first(traffic_class) == nullptr && count_started_batches(wire::TRAFFIC_CLASS_WRITEBACK) == 0);
+    const wire::TrafficClass next_class = takes_bulk ? select_bulk_class().value_or(traffic_class) : traffic_class;
     const QueuedWrite* next = queue_.find_first(next_class);
     if (next == nullptr || (!batch.writes.empty() && batch.get_size() + next->get_size() / 2 > target_size)) {
       break;
@@ -244,7 +244,7 @@ Task<Result<std::optional<Duration>>> LogWriter::write_and_sync(const Batch& bat
   const std::shared_ptr<File> file = segments_.find_segment(get_segment_id(batch.header.address))->file;
   const uint64_t offset = get_segment_offset(batch.header.address);
   // One call is faster, but only two tell the sync from the transfer. The batches of a backlog measure both.
-  const bool is_backlog = is_bulk(batch.traffic_class) || batch.is_full;
+  const bool is_backlog = batch.is_full || (!batch.writes.empty() && is_bulk(batch.writes.back().traffic_class));
   if (!is_backlog || batch.get_size() < flow::kMinTransferSize / 2) {
     CO_RETURN_IF_ERROR(co_await file->write_durably_at(offset, std::move(buffers)));
     co_return std::nullopt;
