@@ -4,8 +4,9 @@
 #include <span>
 
 #include "base/io/executor.h"
-
+#include "storage/engine/trace.h"
 namespace handoff::engine {
+static const uint64_t kMinBatch = get_switch("MINB", 64) * 1024;
 
 DeviceModel::Write::Write(DeviceModel& model, uint64_t size, bool is_urgent)
     : model_(model), size_(size), concurrent_count_(++model.write_count_) {
@@ -62,7 +63,7 @@ void DeviceModel::record_write(const Write& write, Duration latency) {
 
 void DeviceModel::update_batch_size() {
   batch_size_ = std::clamp<uint64_t>(bytes_per_second_ * to_seconds(get_transfer_time()),
-                                     flow::kMinTransferSize, flow::kMaxBatchSize);
+                                     kMinBatch, flow::kMaxBatchSize);
 }
 
 void DeviceModel::record_transfer(uint64_t size, Duration duration) {

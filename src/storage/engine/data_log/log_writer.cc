@@ -1,5 +1,5 @@
 #include "storage/engine/data_log/log_writer.h"
-
+#include "storage/engine/trace.h"
 namespace handoff::engine {
 namespace {
 
@@ -10,8 +10,9 @@ constexpr Duration kSealDelay = 20ms;
 // The tag and length of an element of OperationList.
 constexpr uint64_t kMaxFramingSize = 6;
 // Of each of the two urgent classes. The bulk classes together have one batch in flight.
-constexpr size_t kMaxUrgentBatchCount = 2;
-static_assert(2 * kMaxUrgentBatchCount + 1 <= kMaxUnsyncedBatchCount);
+const size_t kMaxUrgentBatchCount = get_switch("URGENT", 2);
+const size_t kTotal = get_switch("TOTAL", 5);
+const uint64_t kUrgentSize = get_switch("USIZE", 0) * 1024;
 
 constexpr std::array kBulkClasses{wire::TRAFFIC_CLASS_WRITEBACK, wire::TRAFFIC_CLASS_REPAIR,
                                   wire::TRAFFIC_CLASS_PREFETCH};
@@ -118,6 +119,7 @@ Task<Result<>> LogWriter::dispatch_batches() {
 }
 
 std::optional<wire::TrafficClass> LogWriter::select_class() const {
+  if (started_batches_.size() >= kTotal) return std::nullopt;
   std::optional<wire::TrafficClass> bulk_class =
       count_started_batches(wire::TRAFFIC_CLASS_WRITEBACK) == 0 ? select_bulk_class() : std::nullopt;
   for (const wire::TrafficClass traffic_class : {wire::TRAFFIC_CLASS_SWITCHOVER, wire::TRAFFIC_CLASS_GUEST}) {
@@ -155,7 +157,7 @@ size_t LogWriter::count_started_batches(wire::TrafficClass traffic_class) const 
 LogWriter::Batch LogWriter::collect_batch(wire::TrafficClass traffic_class) {
   Batch batch{traffic_class};
   uint64_t max_size = get_remaining_segment_bytes();
-  const uint64_t target_size = get_target_size();
+  const uint64_t target_size = std::max(get_target_size(), is_bulk(traffic_class) ? 0 : kUrgentSize);
   while (batch.writes.size() < kMaxBatchOperationCount) {
     const wire::TrafficClass next_class =
         is_bulk(traffic_class) ? select_bulk_class().value_or(traffic_class) : traffic_class;
@@ -198,6 +200,7 @@ Task<Result<>> LogWriter::start_batch(Batch batch, uint8_t skipped_count) {
     }
     segment_wait_start_time_ = get_time();
     CO_RETURN_IF_ERROR(co_await segments_.wait_for_segment(get_segment_id(start.address), batch.get_size()));
+    write_trace("S", to_us(get_time().time_since_epoch()), to_us(get_time() - *segment_wait_start_time_));
     segment_wait_start_time_.reset();
   }
   BufferList buffers(1);
@@ -229,6 +232,8 @@ Task<Result<>> LogWriter::write_batch(Batch& batch, BufferList buffers) {
   CO_RETURN_IF_ERROR(written);
   device_write->complete(get_time() - batch.start_time);
   batch.is_durable = true;
+  { TimePoint oldest = batch.start_time; for (auto& w : batch.writes) oldest = std::min(oldest, w.submit_time);
+  write_trace("B", to_us(batch.start_time.time_since_epoch()), to_us(get_time() - batch.start_time), batch.header.get_size(), int(batch.traffic_class), batch.writes.size(), to_us(batch.start_time - oldest), get_target_size(), to_us(get_device_model().get_fixed_cost())); }
   while (context_.status && !started_batches_.empty() && started_batches_.front().is_durable) {
     complete_batch(started_batches_.front());
     started_batches_.pop_front();
