@@ -1,7 +1,7 @@
 #include "storage/engine/log_writer.h"
 
 #include "common/scope_exit.h"
-
+#include "storage/engine/trace.h"
 namespace handoff::engine {
 namespace {
 
@@ -148,6 +148,7 @@ Task<Result<>> LogWriter::write_batch(Batch batch) {
     }
     segment_wait_start_time_ = get_time();
     CO_RETURN_IF_ERROR(co_await segments_.wait_for_segment(get_segment_id(start.address), batch.get_size()));
+    write_trace("S", to_us(get_time().time_since_epoch()), to_us(get_time() - *segment_wait_start_time_));
     segment_wait_start_time_.reset();
   }
   format::OperationList list;
@@ -163,6 +164,7 @@ Task<Result<>> LogWriter::write_batch(Batch batch) {
 
   write_start_time_ = get_time();
   CO_RETURN_IF_ERROR(co_await write_and_sync(start.address, std::move(buffers)));
+  write_trace("B", to_us(write_start_time_->time_since_epoch()), to_us(get_time() - *write_start_time_), address - start.address + batch.payload_size, batch.writes.empty() ? 2 : int(batch.writes[0].traffic_class), batch.writes.size(), 0, sizer_.get_target_size(), 0);
   write_start_time_.reset();
 
   for (size_t index = 0; index < batch.writes.size(); ++index) {
