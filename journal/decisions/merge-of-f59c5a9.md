@@ -47,3 +47,5 @@ throttle, the queue model and the memory convergence were checked only by their 
 `DetachmentWaitsForFlushesThatMakeProgress` and `LongExportTest` have slower workloads and the same assertions, because the merged code finished
 before their preconditions held. No test in `scripts/test.sh` sends a real two-step source of version 0.2.0 to a current destination. `test_upgrade.py` does,
 given a build of that version.
+
+[The list of names](merge-of-f59c5a9-names.txt) has each test, option, metric and field of either parent that the merged tree lacks, with its successor or the reason.
