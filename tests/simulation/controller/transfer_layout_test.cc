@@ -1,5 +1,6 @@
 // An export or import follows the replicas that move while its client is suspended.
 
+#include "replication/repair/repair.h"
 #include "tests/simulation/controller/controller_test.h"
 
 namespace handoff::sim {
@@ -49,6 +50,13 @@ class TransferLayoutTest : public ControllerTest, public testing::WithParamInter
     }
   }
 
+  // Unlike count_replicas, this includes the catalog, without which the controller stops its work.
+  bool is_server_empty(size_t index) {
+    return get_value(storage.get_admin_node().run(
+                         repair::list_logs(storage.get_admin_pool(), storage.get_server(index))))
+        .empty();
+  }
+
   void move_replicas() {
     if (!GetParam()) {
       call_for_servers("RecommissionStorageServer", kReplicaCount);
@@ -61,7 +69,7 @@ class TransferLayoutTest : public ControllerTest, public testing::WithParamInter
         storage.restart_server(index);
         simulation.run_for(3s);
       } else {
-        ASSERT_TRUE(wait_until([&] { return count_replicas(index) == 0; }));
+        ASSERT_TRUE(wait_until([&] { return is_server_empty(index); }));
         storage.get_node(index).kill();
       }
     }
