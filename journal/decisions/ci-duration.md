@@ -25,3 +25,17 @@ they run beside those tests at idle priority. The remaining sanitizer tests foll
 - Two files of one target must not define the same file-local name. About 45 had to be renamed.
 - A static library's object now holds a whole library, so a definition that a program replaces, or that needs a linker option, has its own target or unit.
 - clang-tidy's `misc-unused-using-decls` examines only a unit's main file, so it could no longer fail, and was removed.
+
+## Result
+
+At `3d21efdf`, from a clean clone without ccache and with the packages installed, the stages took 37 minutes together, so **the goal is missed**. Other tests shared the machine for about 10 of them.
+
+| Stage | Seconds |
+|---|---|
+| Release build | 248 |
+| Unit tests and seeds | 150 |
+| Real-process tests | 812, beside the next row |
+| Sanitizer builds, lint, models, simulations with AddressSanitizer | 588, 223, 189, 635 |
+| The other tests with AddressSanitizer, ThreadSanitizer, fuzzing | 176 |
+
+The models leave most cores idle, and need no build. Starting them beside the sanitizer builds should save about 3 minutes, but was not tried.
