@@ -9,15 +9,24 @@ namespace {
 
 using testing::HasSubstr;
 
-class LostMemberTest : public RepairTest {
+// Adds a forced recovery that fails the test if it waits for a lost member.
+template <typename Base>
+class TimedRecoveryTest : public Base {
  protected:
-  LostMemberTest() : RepairTest(5) {}
+  using Base::Base;
 
   v1::StorageRecovery recover_storage(const std::string& request_text = "") {
-    return get_value(simulation.run(run_with_timeout(
-        call_async<v1::StorageRecovery>("RecoverStorage", "accepts_data_loss: true " + request_text), 60s,
-        "the recovery")));
+    return Base::get_value(this->simulation.run(
+        run_with_timeout(this->template call_async<v1::StorageRecovery>(
+                             "RecoverStorage", "accepts_data_loss: true " + request_text),
+                         60s, "the recovery")));
   }
+};
+
+class LostMemberTest : public TimedRecoveryTest<RepairTest> {
+ protected:
+  LostMemberTest() : TimedRecoveryTest(5) {}
+
   // Decommissions the third member, and returns once etcd has the joint membership.
   void start_joint_membership() {
     for (const size_t index : members) {
@@ -34,9 +43,9 @@ class LostMemberTest : public RepairTest {
   const Indexes members = list_members("data");
 };
 
-class LostDataServerTest : public SeparateCatalogTest {
+class LostDataServerTest : public TimedRecoveryTest<SeparateCatalogTest> {
  protected:
-  LostDataServerTest() : SeparateCatalogTest(5, 5) {
+  LostDataServerTest() : TimedRecoveryTest(5, 5) {
     create_data_disk();
     members = list_members("data");
   }
@@ -50,11 +59,11 @@ TEST_F(LostDataServerTest, RecoveryWorksAfterAControllerRestart) {
   restart_leader();
   simulation.run_for(10s);
   call_for_server("DeclareStorageServerLost", members[0]);
-  const auto blocked = call<v1::StorageRecovery>("RecoverStorage", "accepts_data_loss: true");
+  const auto blocked = recover_storage();
   ASSERT_EQ(blocked.blocked_log_count(), 2);
   EXPECT_THAT(blocked.logs(0).reason(), HasSubstr(fmt::format("storage-{}", members[1])));
   call_for_server("DeclareStorageServerLost", members[1]);
-  EXPECT_EQ(call<v1::StorageRecovery>("RecoverStorage", "accepts_data_loss: true").recovered_log_count(), 2);
+  EXPECT_EQ(recover_storage().recovered_log_count(), 2);
   EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
 }
 
@@ -156,17 +165,13 @@ TEST_F(LostDataServerTest, LossBeforeTheRecordedFinalPositionIsCertainAfterAFail
   restart_leader();
   storage.restart_server(members[0]);
   simulation.run_for(10s);
-  EXPECT_EQ(call<v1::StorageRecovery>("RecoverStorage", "accepts_data_loss: true").logs(0).data_loss(),
-            v1::DATA_LOSS_CERTAIN);
+  EXPECT_EQ(recover_storage().logs(0).data_loss(), v1::DATA_LOSS_CERTAIN);
 
   // That position is no longer part of the log.
   ASSERT_TRUE(wait_until_healthy());
   const Indexes servers = list_members("data");
   declare_servers_lost({servers[1], servers[2]});
-  EXPECT_EQ(call<v1::StorageRecovery>("RecoverStorage", "accepts_data_loss: true is_dry_run: true")
-                .logs(0)
-                .data_loss(),
-            v1::DATA_LOSS_POSSIBLE);
+  EXPECT_EQ(recover_storage("is_dry_run: true").logs(0).data_loss(), v1::DATA_LOSS_POSSIBLE);
 }
 
 TEST_F(LostMemberTest, PauseOfTheLeaderTakesNoServerDown) {
