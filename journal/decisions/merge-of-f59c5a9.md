@@ -42,10 +42,11 @@ throttle, the queue model and the memory convergence were checked only by their 
 | Two of `MinEpochTest` | The new epoch may follow the write within 100 ms. | A write to an unrecovered log can commit first. |
 | `MigrationOutcomeTest.FailsIfBothHostsAreDead` | The outcome is `failed` only after the VM's restart. | Until then, paused hosts could still complete the migration. |
 | `SourceInDoubtNeverFencesLiveDestination...` | 2 s after the network heals, instead of 100 ms after the record | It now waits for a reconnection. |
-| The test for leaks | A warm-up of 400 migrations instead of 100, and histories of 100 entries | A heap profile showed that only the bounded histories grow. |
+| The test for leaks | A warm-up of 400 migrations instead of 100, and histories of 100 entries | A heap profile showed that only the bounded histories grow. Growth during the warm-up is not measured. |
+| `LongExportTest` | 256 ranges instead of one long hole | A hole is now skipped at once. Progress within one hole is no longer tested, and a stricter replacement is needed. |
 
-`DetachmentWaitsForFlushesThatMakeProgress` and `LongExportTest` have slower workloads and the same assertions, because the merged code finished
-before their preconditions held. No test in `scripts/test.sh` sends a real two-step source of version 0.2.0 to a current destination. `test_upgrade.py` does,
+`DetachmentWaitsForFlushesThatMakeProgress` has a slower link and the same assertions, because the merged code finished
+before its precondition held. No test in `scripts/test.sh` sends a real two-step source of version 0.2.0 to a current destination. `test_upgrade.py` does,
 given a build of that version.
 
 [The list of names](merge-of-f59c5a9-names.txt) has each test, option, metric and field of either parent that the merged tree lacks, with its successor or the reason.
