@@ -5,6 +5,7 @@
 #
 # DIRECTORY holds the instance's /run, /var and /etc/libvirt, so its URI is
 # qemu+unix:///system?socket=DIRECTORY/run/libvirt/libvirt-sock. A later run continues with the same domains.
+# If DIRECTORY/lock-driver exists, the instance loads handoff's lock driver from it.
 # QEMU_USER is libvirt-qemu or an existing user.
 # UNPACKED_TREE is the output of unpack-libvirt11.sh, and overlays /usr.
 set -euo pipefail
@@ -40,6 +41,9 @@ namespaces = []
 # Instances share the network, and would race for the first free VNC port.
 remote_display_port_min = $((6000 + $$ % 1000))
 END
+export LIBVIRT_LOCK_MANAGER_PLUGIN_DIR=$PWD/lock-driver
+sed -i /^lock_manager/d etc/libvirt/qemu.conf
+[[ ! -d lock-driver ]] || echo 'lock_manager = "handoff"' >>etc/libvirt/qemu.conf
 
 mount -t tmpfs tmpfs layers
 mkdir -p layers/{upper/libvirt,work}

@@ -67,13 +67,25 @@ void Holder::start_serving() {
   logs_.set_read_floors_as_ends(true);
   logs_.enable_appends();
   machine_.start_serving();
+  // If that append has failed, the first record of a later epoch has the pin.
+  if (pin_commit_ && pin_commit_->is_ready()) {
+    pin_commit_.reset();
+  }
   set_pinned(machine_.is_pinned());
 }
 
 void Holder::set_pinned(bool is_pinned) {
   if (const auto record = machine_.set_pinned(is_pinned)) {
-    std::ignore = logs_.get_ownership_log().append_metadata(record->SerializeAsString());
+    pin_commit_ = logs_.get_ownership_log().append_metadata(record->SerializeAsString());
   }
+}
+
+Task<Result<>> Holder::wait_for_pin_commit() const {
+  CO_RETURN_IF_ERROR(machine_.check_state<Owned>("pin"));
+  if (pin_commit_) {
+    co_return co_await pin_commit_->wait();
+  }
+  co_return {};
 }
 
 void Holder::request_lease_confirmation(uint64_t sequence) {

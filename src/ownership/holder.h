@@ -38,6 +38,7 @@ class Holder {
   void start_serving();
   // See OwnershipGroup.
   void set_pinned(bool is_pinned);
+  Task<Result<>> wait_for_pin_commit() const;
   // Sends the heartbeats for LogLeader::is_lease_confirmed. Their answers end wait_for_change.
   void request_lease_confirmation(uint64_t sequence);
   // Stops serving. On success every record has committed, and later data records are deferred.
@@ -54,6 +55,8 @@ class Holder {
   std::function<void(TimePoint)> lease_observer_;
   Condition changed_;
   Future<Error> loss_;
+  // Of the last record that changed the pin.
+  std::optional<Future<Result<>>> pin_commit_;
   Reacquisition reacquisition_{*this};
   DataLogMonitor data_log_monitor_{logs_, machine_, reacquisition_};
   ReplicaConfirmation replica_confirmation_{logs_, machine_};

@@ -73,6 +73,8 @@ void OwnershipGroup::raise_epoch(Epoch min_epoch) {
 
 void OwnershipGroup::set_pinned(bool is_pinned) { holder_->set_pinned(is_pinned); }
 
+Task<Result<>> OwnershipGroup::wait_for_pin_commit() const { return holder_->wait_for_pin_commit(); }
+
 bool OwnershipGroup::is_pinned() const { return holder_->get_machine().is_pinned(); }
 
 bool OwnershipGroup::can_serve() const {

@@ -70,6 +70,8 @@ class OwnershipGroup {
   // differs.
   void set_pinned(bool is_pinned);
   bool is_pinned() const;
+  // Returns when a record with the value of is_pinned() has committed. Fails unless the group is served.
+  Task<Result<>> wait_for_pin_commit() const;
 
   Source& get_source() { return source_; }
   Destination& get_destination() { return destination_; }

@@ -31,4 +31,11 @@ Task<Result<>> HookClient::attach_vm(std::string vm_name, std::string refusal) {
   co_return {};
 }
 
+Task<Result<>> HookClient::pin_vm(std::string vm_name) {
+  wire::PinVmRequest request;
+  request.set_vm_name(std::move(vm_name));
+  CO_RETURN_IF_ERROR(co_await client_.call(wire::kPinVm, std::move(request), kRequestTimeout));
+  co_return {};
+}
+
 }  // namespace handoff::host

@@ -16,6 +16,8 @@ class HookClient {
   // Reports that the VM's process exists. After a failure, the process must be killed. `refusal` is that of
   // AttachVmRequest.
   Task<Result<>> attach_vm(std::string vm_name, std::string refusal = "");
+  // See PinVmRequest.
+  Task<Result<>> pin_vm(std::string vm_name);
 
  private:
   PlainSocketRuntime runtime_;

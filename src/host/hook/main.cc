@@ -35,8 +35,21 @@ std::string find_refusal(const std::string& domain_name) {
   return "";
 }
 
+Result<> call_host(const std::string& socket_path, const std::function<Task<Result<>>(HookClient&)>& call) {
+  ASSIGN_OR_RETURN(const auto shards, ShardGroup::start({}));
+  return shards->run_and_wait(0, [&]() -> Task<Result<>> {
+    HookClient client(shards->get_runtime(0), socket_path);
+    co_return co_await call(client);
+  });
+}
+
 // Prints nothing unless the domain's XML must change.
-Result<> run_hook(const std::string& socket_path, std::string_view operation) {
+Result<> run_hook(const std::string& socket_path, const std::string& domain_name,
+                  std::string_view operation) {
+  // The lock driver sends this operation, without any XML.
+  if (operation == "pin") {
+    return call_host(socket_path, [&](HookClient& client) { return client.pin_vm(domain_name); });
+  }
   const std::string xml(std::istreambuf_iterator<char>(std::cin), {});
   if (operation != "migrate" && operation != "started") {
     return {};
@@ -49,9 +62,7 @@ Result<> run_hook(const std::string& socket_path, std::string_view operation) {
   if (vm_name.empty()) {
     return {};
   }
-  ASSIGN_OR_RETURN(const auto shards, ShardGroup::start({}));
-  return shards->run_and_wait(0, [&]() -> Task<Result<>> {
-    HookClient client(shards->get_runtime(0), socket_path);
+  return call_host(socket_path, [&](HookClient& client) -> Task<Result<>> {
     if (operation == "started") {
       co_return co_await client.attach_vm(vm_name,
                                           find_refusal(document.child("domain").child_value("name")));
@@ -73,7 +84,7 @@ int main(int argc, char** argv) {
                "libvirt's QEMU hook, which hands the disks of a domain off when 'virsh migrate' moves it.\n");
     return kUsageExitCode;
   }
-  if (const auto result = handoff::host::run_hook(argv[2], argv[4]); !result) {
+  if (const auto result = handoff::host::run_hook(argv[2], argv[3], argv[4]); !result) {
     fmt::print(stderr, "handoff: {}\n", result.error().message);
     return EXIT_FAILURE;
   }

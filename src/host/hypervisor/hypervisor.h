@@ -192,6 +192,9 @@ class VirtualMachine {
   virtual Task<Result<wire::ChangeDomainResponse>> change_domain(wire::ChangeDomainRequest /*request*/) {
     co_return make_error(ErrorCode::kFailedPrecondition, "the VM is not an adopted libvirt domain");
   }
+  // The hypervisor is about to give the guest an image outside handoff. Sets the pin, and keeps it until the
+  // result of that change is known.
+  virtual void pin_until_change_ends() {}
   // Precedes a destruction whose cause is not a failure.
   virtual void set_end_cause(EndCause /*cause*/) {}
   // The next two precede detach, while the disks are still served. The first may wait for any time while the

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kControllerTimeout = 5s;
 constexpr Duration kAcceptanceTimeout = 200ms;
 constexpr Duration kPreparePollInterval = 5ms;
+constexpr Duration kPinTimeout = 10s;
 
 // Returns an empty string if the migration has not accepted the definition within kAcceptanceTimeout, and
 // kNotFound if it has not reached this host by then, or has ended.
@@ -51,6 +52,32 @@ Task<Result<bool>> attach_process(wire::AttachVmRequest request, HostShard& shar
   co_return false;
 }
 
+// Returns whether this shard runs the VM.
+Task<Result<bool>> commit_pin(std::string vm_name, HostShard& shard) {
+  for (const auto& [group_id, group] : shard.groups.get_groups()) {
+    const auto& attachment = group->get_attachment();
+    if (attachment.get_vm() != nullptr && attachment.get_vm_spec()->name() == vm_name) {
+      attachment.get_vm()->pin_until_change_ends();
+      CO_RETURN_IF_ERROR(co_await run_with_timeout(attachment.get_ownership().wait_for_pin_commit(),
+                                                   kPinTimeout, "the commit of the pin"));
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
+// Fails with the first error, or with `absence` if no shard returns true.
+Task<Result<rpc::Reply<wire::Empty>>> wait_for_owning_shard(std::vector<Task<Result<bool>>> calls,
+                                                            Error absence) {
+  for (const Result<bool>& has_vm : co_await collect_results(std::move(calls))) {
+    CO_RETURN_IF_ERROR(has_vm);
+    if (*has_vm) {
+      co_return rpc::Reply<wire::Empty>{};
+    }
+  }
+  co_return tl::unexpected(std::move(absence));
+}
+
 }  // namespace
 
 HookServer::HookServer(Runtime& runtime, const HostOptions& options, Sharded<HostShard>& shards,
@@ -62,6 +89,7 @@ HookServer::HookServer(Runtime& runtime, const HostOptions& options, Sharded<Hos
       server_(runtime) {
   server_.register_handler(wire::kOfferVm, std::bind_front(&HookServer::offer_vm, this));
   server_.register_handler(wire::kAttachVm, std::bind_front(&HookServer::attach_vm, this));
+  server_.register_handler(wire::kPinVm, std::bind_front(&HookServer::pin_vm, this));
   server_.accept_from(std::move(listener));
 }
 
@@ -97,17 +125,18 @@ Task<Result<rpc::Reply<wire::OfferVmResponse>>> HookServer::offer_vm(rpc::Call<w
 }
 
 Task<Result<rpc::Reply<wire::Empty>>> HookServer::attach_vm(rpc::Call<wire::AttachVmRequest> call) {
+  return wait_for_owning_shard(
+      shards_.call_all(runtime_, std::bind_front(attach_process, call.message)),
+      {ErrorCode::kFailedPrecondition,
+       fmt::format("host {} is neither starting nor receiving vm {}; use 'handoff vm start'", host_name_,
+                   call.message.vm_name())});
+}
+
+Task<Result<rpc::Reply<wire::Empty>>> HookServer::pin_vm(rpc::Call<wire::PinVmRequest> call) {
   const std::string& vm_name = call.message.vm_name();
-  for (const Result<bool>& is_expected :
-       co_await collect_results(shards_.call_all(runtime_, std::bind_front(attach_process, call.message)))) {
-    CO_RETURN_IF_ERROR(is_expected);
-    if (*is_expected) {
-      co_return rpc::Reply<wire::Empty>{};
-    }
-  }
-  co_return make_error(ErrorCode::kFailedPrecondition,
-                       "host {} is neither starting nor receiving vm {}; use 'handoff vm start'", host_name_,
-                       vm_name);
+  return wait_for_owning_shard(
+      shards_.call_all(runtime_, std::bind_front(commit_pin, vm_name)),
+      {ErrorCode::kFailedPrecondition, fmt::format("host {} does not run vm {}", host_name_, vm_name)});
 }
 
 }  // namespace handoff::host

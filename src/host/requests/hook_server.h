@@ -7,7 +7,7 @@
 
 namespace handoff::host {
 
-// Answers libvirt's hook on the destination of an external migration. It runs on the shard of `runtime`.
+// Answers libvirt's hook. It runs on the shard of `runtime`.
 class HookServer {
  public:
   HookServer(Runtime& runtime, const HostOptions& options, Sharded<HostShard>& shards,
@@ -16,6 +16,7 @@ class HookServer {
  private:
   Task<Result<rpc::Reply<wire::OfferVmResponse>>> offer_vm(rpc::Call<wire::OfferVmRequest> call);
   Task<Result<rpc::Reply<wire::Empty>>> attach_vm(rpc::Call<wire::AttachVmRequest> call);
+  Task<Result<rpc::Reply<wire::Empty>>> pin_vm(rpc::Call<wire::PinVmRequest> call);
 
   Runtime& runtime_;
   std::string host_name_;

@@ -14,5 +14,6 @@ inline constexpr rpc::Method<ExternalMigrationRequest, MigrationStatus> kRequest
 // Served only on a host's hook socket.
 inline constexpr rpc::Method<OfferVmRequest, OfferVmResponse> kOfferVm{320, "OfferVm", {}};
 inline constexpr rpc::Method<AttachVmRequest, Empty> kAttachVm{321, "AttachVm", {}};
+inline constexpr rpc::Method<PinVmRequest, Empty> kPinVm{322, "PinVm", {}};
 
 }  // namespace handoff::wire

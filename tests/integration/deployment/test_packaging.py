@@ -22,6 +22,7 @@ def test_the_unpacked_package_drains_a_host(make_cluster, scratch_directory, tmp
     assert all(option in usage for option in re.findall(r"--[a-z-]+", drop_in.read_text()))
     hook = (tmp_path / "root/etc/libvirt/hooks/qemu.d/handoff").read_text()
     assert (tmp_path / "root/usr/bin" / re.search(r"exec (\S+)", hook)[1]).exists()
+    assert (tmp_path / "root/usr/lib/x86_64-linux-gnu/libvirt/lock-driver/handoff.so").exists()
 
     cluster = make_cluster(program_directory=tmp_path / "root/usr/bin").start()
     with run_verified_load(cluster, ["host-0"] * 2):

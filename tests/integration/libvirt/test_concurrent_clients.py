@@ -2,10 +2,12 @@
 
 import os
 import signal
+from xml.etree import ElementTree
 
 import pytest
 
 from harness.polling import wait_until
+from harness.programs import run_program
 from harness.virsh_migration import VirshGuest, start_virsh_cluster
 
 
@@ -32,9 +34,10 @@ def run_during_memory_copy(guest, action):
     return reason
 
 
-def create_snapshot(guest):
-    guest.run_virsh("host-0", "snapshot-create-as", "linux", "--disk-only", "--no-metadata",
-                    "--diskspec", f"vda,file={guest.directory}/overlay.qcow2")
+def create_snapshot(guest, *arguments, **run_options):
+    command = ["snapshot-create-as", "linux", "--disk-only", "--no-metadata", *arguments,
+               "--diskspec", f"vda,file={guest.directory}/overlay.qcow2"]
+    return guest.source.run_virsh(*command, **run_options)
 
 
 def test_a_migration_aborts_after_a_resume_of_its_destination_or_a_snapshot(guest):
@@ -88,3 +91,28 @@ def test_restarts_of_the_host_respect_a_pause_and_a_snapshot_that_the_controller
     cluster.start()
     assert guest.wait_for_boot()["recovered_version"] >= synced_version
     assert "overlay.qcow2" in guest.run_virsh("host-0", "domblklist", "linux")
+
+
+def test_a_snapshot_into_an_existing_file_follows_the_commit_of_the_pin(guest):
+    cluster = guest.cluster
+    export_name = guest.run_virsh("host-0", "domblklist", "linux").split()[1]
+    server = ElementTree.fromstring(guest.run_virsh("host-0", "dumpxml", "linux")).find(".//source/host")
+    run_program("qemu-img", "create", "-f", "qcow2", "-u", "-F", "raw",
+                "-b", f"nbd+unix:///{export_name}?socket={server.get('socket')}",
+                guest.directory / "overlay.qcow2", "128M")
+
+    hook_socket = cluster.find_socket_directory("host-0") / "libvirt-hook.sock"
+    moved_socket = hook_socket.rename(hook_socket.with_name("moved.sock"))
+    assert "did not pin domain linux" in create_snapshot(guest, "--reuse-external", exit_code=1).stderr
+    assert guest.run_virsh("host-0", "domblklist", "linux").split()[1] == export_name
+    moved_socket.rename(hook_socket)
+
+    # Without libvirtd, the host never reads the changed definition.
+    host_pid = cluster.get_nodes()["host-0"]["pid"]
+    create_snapshot(guest, "--reuse-external")
+    guest.source.kill()
+    guest.wait_for_progress()
+    os.kill(host_pid, signal.SIGKILL)
+    wait_until(lambda: "a file on host host-0" in guest.get_vm()["reason"] or guest.get_domain()["blockers"]
+               or guest.destination.list_qemu_pids(), "the controller has decided about another host")
+    assert not guest.destination.list_qemu_pids()

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import shutil
 import signal
 import subprocess
 from pathlib import Path
@@ -10,7 +11,7 @@ from pathlib import Path
 from harness.domain import DomainGuest, start_libvirt_cluster
 from harness.libvirt import DEFAULT_VERSION
 from harness.polling import wait_until
-from harness.programs import COMMAND_TIMEOUT_SECONDS, get_program_path
+from harness.programs import BUILD_DIRECTORY, COMMAND_TIMEOUT_SECONDS, get_program_path
 from harness.qemu import QemuGuest
 
 HOSTS = ("host-0", "host-1")
@@ -27,6 +28,7 @@ def install_hook(libvirtd, cluster):
     path.write_text(f"#!/bin/sh\nexec {get_program_path('handoff-libvirt-hook')} "
                     f"--socket {socket_path} \"$@\"\n")
     path.chmod(0o755)
+    shutil.copytree(BUILD_DIRECTORY / "lock-driver", libvirtd.directory / "lock-driver", dirs_exist_ok=True)
     return path
 
 

@@ -123,6 +123,24 @@ Result<DomainState> read_domain(Session& session, const wire::LibvirtDomain& pre
   return state;
 }
 
+Result<bool> has_snapshot_job(Session& session, const std::string& uuid) {
+  ASSIGN_OR_RETURN(const auto domain, session.find_domain(uuid));
+  int job_type = VIR_DOMAIN_JOB_NONE;
+  virTypedParameterPtr parameters = nullptr;
+  int parameter_count = 0;
+  const Result<> read =
+      check_libvirt_call(virDomainGetJobStats(domain.get(), &job_type, &parameters, &parameter_count, 0),
+                         "read the domain's job");
+  if (!read && virDomainIsActive(domain.get()) == 0) {
+    return false;
+  }
+  RETURN_IF_ERROR(read);
+  int operation = VIR_DOMAIN_JOB_OPERATION_UNKNOWN;
+  virTypedParamsGetInt(parameters, parameter_count, VIR_DOMAIN_JOB_OPERATION, &operation);
+  virTypedParamsFree(parameters, parameter_count);
+  return operation == VIR_DOMAIN_JOB_OPERATION_SNAPSHOT;
+}
+
 void update_digest(wire::VmSpec& spec) {
   wire::LibvirtDomain& domain = *spec.mutable_qemu()->mutable_domain();
   domain.clear_digest();

@@ -19,6 +19,8 @@ struct DomainState {
 Result<std::string> find_domain_uuid(Session& session, const std::string& name);
 // `previous` has the UUID and the host's name. Its variable store is reused if the file has not changed.
 Result<DomainState> read_domain(Session& session, const wire::LibvirtDomain& previous);
+// Waits for the end of a hot plug or of the start of a block job, like every query of QEMU.
+Result<bool> has_snapshot_job(Session& session, const std::string& uuid);
 // Changes LibvirtDomain.digest to match the rest of `spec`.
 void update_digest(wire::VmSpec& spec);
 // Fails if the domain has a managed save image. A boot would change the disks and leave that image, which a

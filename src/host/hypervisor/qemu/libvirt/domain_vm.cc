@@ -14,8 +14,6 @@ using hypervisor::DiskAttachment;
 
 // libvirt has no event for most changes, and none for the variable store.
 constexpr Duration kRefreshInterval = 1s;
-// From a block job's event until a refresh has seen its result.
-constexpr Duration kJobPinDuration = 2 * kRefreshInterval;
 constexpr Duration kReconnectInterval = 2ms;
 constexpr Duration kPauseTimeout = 10s;
 // A failed libvirtd delays the restart of a crashed guest by this much.
@@ -102,8 +100,15 @@ Task<Result<>> DomainVm::refresh_state() {
       co_await call_libvirt(*client_, bind_definition, uuid_,
                             has_guest_exited_ ? std::vector<DiskAttachment>() : get_config().disks));
   previous.set_host_name(context_.options.host_name);
+  uint64_t ended_change_count = observed_change_count_;
+  if (const uint64_t change_count = started_change_count_; change_count != ended_change_count) {
+    CO_ASSIGN_OR_RETURN(const bool is_changing, co_await call_libvirt(*client_, has_snapshot_job, uuid_));
+    ended_change_count = is_changing ? ended_change_count : change_count;
+  }
   CO_ASSIGN_OR_RETURN(DomainState state, co_await call_libvirt(*client_, read_domain, previous));
-  get_config().set_pinned(!state.spec.qemu().domain().blockers().empty() || get_time() < pin_end_time_);
+  observed_change_count_ = std::max(observed_change_count_, ended_change_count);
+  get_config().set_pinned(!state.spec.qemu().domain().blockers().empty() ||
+                          observed_change_count_ != started_change_count_);
   handoff_disks_ = std::move(state.handoff_disks);
   refresh_disk_devices();
   co_await refresh_network(*state.spec.mutable_qemu());
@@ -190,13 +195,13 @@ Task<Result<>> DomainVm::check_no_block_job() {
   co_return {};
 }
 
-// A snapshot or a block copy may move the guest's writes to a file before the next refresh.
-void DomainVm::handle_job_event() {
-  if (get_config().spec.qemu().domain().blockers().empty()) {
-    pin_end_time_ = get_time() + kJobPinDuration;
-    get_config().set_pinned(true);
-  }
+void DomainVm::pin_until_change_ends() {
+  ++started_change_count_;
+  get_config().set_pinned(true);
 }
+
+// libvirt does not tell the lock driver of a block copy to a network image.
+void DomainVm::handle_job_event() { pin_until_change_ends(); }
 
 // query-block would read the bitmap directory of a qcow2 image, and a release holds the disks' requests.
 Task<Result<std::map<std::string, std::string>>> DomainVm::list_active_nodes() {

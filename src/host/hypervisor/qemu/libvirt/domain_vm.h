@@ -61,6 +61,7 @@ class DomainVm final : public QemuVm {
   Task<Result<std::string>> read_console(uint64_t offset) override;
   Task<Result<>> set_disks(std::vector<hypervisor::DiskAttachment> disks) override;
   Task<Result<wire::ChangeDomainResponse>> change_domain(wire::ChangeDomainRequest request) override;
+  void pin_until_change_ends() override;
   void set_end_cause(hypervisor::EndCause cause) override { end_cause_ = cause; }
   std::optional<Task<>> delay_destruction() override;
   Task<> wait_until_detachable() override;
@@ -92,7 +93,10 @@ class DomainVm final : public QemuVm {
   // LibvirtDomain.xml, and live_xml without the guest's state, at the start of the outgoing handoff.
   std::optional<std::string> sent_definition_;
   std::map<std::string, std::string> sent_nodes_;
-  TimePoint pin_end_time_ = TimePoint::min();
+  // The changes that may have given the guest another image, and those whose result a refresh has read. The
+  // first may have begun under an earlier daemon.
+  uint64_t started_change_count_ = 1;
+  uint64_t observed_change_count_ = 0;
   bool has_changed_during_handoff_ = false;
   bool needs_definition_ = false;
   bool is_supervised_ = false;
