@@ -45,7 +45,8 @@ class Host:
         hook = [f"{options.handoff}-libvirt-hook", "--socket", f"{socket_directory}/libvirt-hook.sock"]
         hook_path.write_text(f'#!/bin/sh\nexec {shlex.join(hook)} "$@"\n')
         hook_path.chmod(0o755)
-        (self.directory / "lock-driver").symlink_to(Path(options.handoff).resolve().parents[1] / "lock-driver")
+        build_directory = Path(options.handoff).resolve().parents[1]
+        (self.directory / "lock-driver").symlink_to(build_directory / "lock-driver")
 
         command = [f"{SCRIPT_DIRECTORY}/run-libvirtd.sh", str(self.directory), self.name, "libvirt-qemu"]
         if not options.installed:
