@@ -78,17 +78,32 @@ run_stages() {
   done
 }
 
-# The clusters mostly wait, so the stages that depend on no real clock use the idle cores meanwhile.
+# Runs the stages "$@" at idle priority, with their output in build/STAGE.log for the first of them.
+start_idle_stages() {
+  (chrt --idle --pid 0 "$BASHPID" && run_stages "$@") &>"build/$1.log" &
+}
+
+# Prints the output of the idle stages with process ID $1 that begin with stage $2, and returns their status.
+wait_for_idle_stages() {
+  local status=0
+  wait "$1" || status=$?
+  cat "build/$2.log"
+  return "$status"
+}
+
+# The clusters mostly wait, and every stage ends with a few long jobs. The stages that depend on no real clock use
+# the idle cores meanwhile.
 run_all_stages() {
-  local integration_id background_id status=0
-  run_stages unit seeds
-  run_stages integration &
-  integration_id=$!
-  (chrt --idle --pid 0 "$BASHPID" && run_stages sanitizer-builds lint model asan-simulation) &>build/background.log &
-  background_id=$!
-  wait "$integration_id" || status=$?
-  wait "$background_id" || status=$?
-  cat build/background.log
+  local model_id sanitizer_id foreground_id status=0
+  start_idle_stages model
+  model_id=$!
+  start_idle_stages sanitizer-builds lint asan-simulation
+  sanitizer_id=$!
+  run_stages unit seeds integration &
+  foreground_id=$!
+  wait "$foreground_id" || status=$?
+  wait_for_idle_stages "$model_id" model || status=$?
+  wait_for_idle_stages "$sanitizer_id" sanitizer-builds || status=$?
   ((status == 0)) || exit "$status"
   run_stages asan-unit tsan fuzz
 }
