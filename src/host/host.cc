@@ -88,6 +88,7 @@ Host::Host(const std::vector<Runtime*>& runtimes, HostOptions options)
   // None, until start has read them.
   identity_.mutable_predecessors();
   identity_.mutable_labels()->insert(options_.labels.begin(), options_.labels.end());
+  identity_.set_zone(options_.zone);
   identity_.set_vm_memory_capacity_bytes(options_.vm_memory_capacity_bytes);
   identity_.set_link_bytes_per_second(options_.link_bytes_per_second);
   identity_.set_max_vm_count(options_.max_vm_count);

@@ -28,6 +28,8 @@ MetricsSnapshot collect_shard_metrics(HostShard& shard) {
   add_counter("failed_storage_requests", "Requests to storage servers that failed.",
               storage.failed_request_count);
   add_counter("hedged_reads", "Reads repeated on another replica.", storage.hedged_read_count);
+  add_counter("cross_zone_read_bytes", "Bytes requested from storage servers outside the host's zone.",
+              storage.cross_zone_read_bytes);
 
   wire::HostStatus status;
   shard.groups.add_status(status);

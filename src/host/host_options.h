@@ -31,6 +31,7 @@ struct HostOptions {
   cache::CacheOptions cache;
   Duration max_replica_wait = replication::kDefaultMaxReplicaWait;
   std::map<std::string, std::string> labels;
+  std::string zone;
   // 0 if it is unknown.
   uint64_t link_bytes_per_second = 0;
   // For placement. 0 means no limit.

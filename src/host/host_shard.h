@@ -20,6 +20,7 @@ struct HostShard {
                 hypervisors, *options.transfer_runner, cleanup_tasks}),
         rpc_server(runtime) {
     storage_pool.set_link_priority(cache_shard.get_link_priority());
+    storage_pool.set_zone(options.zone);
   }
 
   replication::StoragePool storage_pool;

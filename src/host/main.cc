@@ -58,6 +58,8 @@ void declare_options(daemon::OptionSet& set, HostOptions& options, std::vector<s
                   {0, UINT32_MAX});
   set.add_path("socket-dir", options.socket_directory,
                "Directory for Unix sockets; defaults to the data directory");
+  set.add_string("zone", options.zone, "Reads go to storage servers of this zone, and VMs stay in it",
+                 [](const std::string& text) { return validate_name("zone", text); });
   set.add_strings("label", labels, "KEY=VALUE, for selecting hosts", [](const std::string& text) -> Result<> {
     RETURN_IF_ERROR(parse_label(text));
     return {};

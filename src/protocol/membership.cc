@@ -55,7 +55,8 @@ Endpoint get_log_endpoint(const StorageServer& server, LogId log_id) {
 
 void assign_address_version(StorageServer& reported, const StorageServer& recorded, int64_t wall_time_ns) {
   const uint64_t version = recorded.address_version();
-  const bool is_current = version != 0 && reported.address() == recorded.address();
+  const bool is_current =
+      version != 0 && reported.address() == recorded.address() && reported.zone() == recorded.zone();
   reported.set_address_version(is_current ? version : std::max<int64_t>(version + 1, wall_time_ns));
 }
 

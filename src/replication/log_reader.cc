@@ -106,12 +106,16 @@ class HedgedRead {
            get_time() >= attempt.start_time + kHedgeDelayWithoutBudget;
   }
 
+  bool is_in_other_zone(const RemoteReplica& replica) const {
+    return !context_.zone.empty() && replica.server.zone() != context_.zone;
+  }
+
   // Lower is better.
   auto get_rank(const RemoteReplica& replica) {
     const Attempt* attempt = find_attempt(replica);
     return std::tuple(attempt ? attempt->retry_time : TimePoint::min(), !replica.shard->is_responsive(),
                       replica.matched_sequence < request_.minimum().sequence(),
-                      get_time() < replica.read_penalty_end);
+                      get_time() < replica.read_penalty_end, is_in_other_zone(replica));
   }
 
   void start_next_attempt() {
@@ -131,6 +135,7 @@ class HedgedRead {
       ++context_.counters.hedged_read_count;
       context_.hedge_budget_bytes -= std::min(context_.hedge_budget_bytes, get_data_size());
     }
+    context_.counters.cross_zone_read_bytes += is_in_other_zone(*best) ? get_data_size() : 0;
     (attempt ? *attempt : attempts_.emplace_back()) = {best, get_time()};
     requests_.spawn(run_attempt(std::move(best)));
   }

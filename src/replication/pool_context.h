@@ -28,6 +28,8 @@ struct PoolContext : storage_client::ShardEnvironment {
 
   const wire::Platform platform;
   wire::Holder holder;
+  // The host's, or empty.
+  std::string zone;
   // Null outside a host.
   LinkPriority* link_priority = nullptr;
   // Moving averages over all servers.

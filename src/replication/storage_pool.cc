@@ -20,6 +20,8 @@ const storage_client::PoolCounters& StoragePool::get_counters() const { return c
 
 void StoragePool::set_writeback_weight(double weight) { context_->load.weight = weight; }
 
+void StoragePool::set_zone(std::string zone) { context_->zone = std::move(zone); }
+
 void StoragePool::set_link_priority(LinkPriority& priority) { context_->link_priority = &priority; }
 
 std::vector<wire::ServerWitness> StoragePool::list_witnesses() const {

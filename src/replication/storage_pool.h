@@ -36,6 +36,8 @@ class StoragePool {
   void set_writeback_weight(double weight);
   // Forwarded writeback then waits for final passes. `priority` must outlive the pool's groups.
   void set_link_priority(LinkPriority& priority);
+  // Reads then prefer the replicas in `zone`, unless it is empty.
+  void set_zone(std::string zone);
   // The wire::Holder::incarnation of its epochs and leases.
   Incarnation get_incarnation() const;
 

@@ -57,6 +57,8 @@ void declare_options(daemon::OptionSet& set, ServerOptions& options) {
                "Size limit of the data log; 0 uses the file system's free space");
   set.add_string("failure-domain", options.failure_domain,
                  "A log's replicas are in distinct failure domains (default: this machine)");
+  set.add_string("zone", options.zone, "With three or more zones, a log's replicas are in distinct ones",
+                 [](const std::string& text) { return validate_name("zone", text); });
   set.add_bandwidth("scrub-rate", options.scrub_bytes_per_second,
                     "Lowest read rate of the background verification; 0 turns it off");
   set.add_duration("scrub-period", options.scrub_period,

@@ -48,6 +48,7 @@ Task<Result<>> Server::start() {
   }
   descriptor_.set_server_id(identity_.server_id());
   descriptor_.set_name(options_.name);
+  descriptor_.set_zone(options_.zone);
   descriptor_.set_address(options_.advertise_address.empty() ? bound_address : options_.advertise_address);
   descriptor_.set_shard_count(identity_.shard_count());
   scope_.spawn([this]() -> Task<> {

@@ -23,6 +23,7 @@ struct ServerOptions {
   std::string advertise_address;
   // Empty selects `machine`.
   std::string failure_domain;
+  std::string zone;
   // Empty if it is unknown. The server is then alone in its default failure domain.
   std::string machine;
   wire::Platform platform = wire::PLATFORM_VIRTUAL;

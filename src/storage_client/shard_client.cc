@@ -35,6 +35,7 @@ void ShardClient::create_clients() {
 void ShardClient::update_address(const wire::StorageServer& server) {
   if (server.address_version() > server_.address_version()) {
     server_.set_address_version(server.address_version());
+    server_.set_zone(server.zone());
     if (server.address() != server_.address()) {
       server_.set_address(server.address());
       has_opened_connections_ = false;

@@ -73,7 +73,7 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
   void raise_witness(uint64_t durable_counter, StartId start_id);
   Key get_key() const { return {ServerId(server_.server_id()), shard_index_}; }
   const wire::StorageServer& get_server() const { return server_; }
-  // Adopts the address of `server` if its version is higher.
+  // Adopts the address and the zone of `server` if its version is higher.
   void update_address(const wire::StorageServer& server);
   // Connects every channel in the background.
   void open_connections();

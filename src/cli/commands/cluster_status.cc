@@ -76,13 +76,10 @@ Output combine_status(const std::vector<cluster::Node>& nodes, Result<v1::Cluste
 }  // namespace
 
 Result<Output> get_cluster_status(client::ClientConfig config) {
-  Columns columns{{"NAME", "name"},
-                  {"ROLE", "role"},
-                  {"STATE", "state"},
-                  {"LEADER", "is_leader"},
-                  {"ADDRESS", "address"},
-                  {"PLATFORM", "platform"},
-                  {"CERTIFICATE EXPIRES", "certificate_expiry_time"},
+  Columns columns{{"NAME", "name"},         {"ROLE", "role"},
+                  {"STATE", "state"},       {"ZONE", "zone"},
+                  {"LEADER", "is_leader"},  {"ADDRESS", "address"},
+                  {"PLATFORM", "platform"}, {"CERTIFICATE EXPIRES", "certificate_expiry_time"},
                   {"REASON", "reason"}};
   if (!cluster::is_existing_path(config.local_cluster_directory)) {
     ASSIGN_OR_RETURN(const v1::ClusterStatus status, query_controller(config, std::nullopt));

@@ -14,6 +14,7 @@ namespace {
 Columns make_host_columns() {
   return {{"NAME", "name"},
           {"STATE", "state"},
+          {"ZONE", "zone"},
           {"CORDONED", "is_cordoned"},
           {"CORDONED-BY", "cordon_owners"},
           {"VMS", "vm_count"},

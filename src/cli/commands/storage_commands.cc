@@ -121,16 +121,11 @@ Result<Output> list_unrecorded_volumes(Invocation& invocation) {
 
 CommandGroup make_storage_commands() {
   const ObjectKind server{"storage server", "storage-0"};
-  const Columns columns{{"NAME", "name"},
-                        {"STATE", "state"},
-                        {"DECOMMISSIONING", "is_decommissioning"},
-                        {"DOMAIN", "failure_domain"},
-                        {"REPLICAS", "replica_count"},
-                        {"LIVE", "live_bytes"},
-                        {"USED", "used_bytes"},
-                        {"CAPACITY", "capacity_bytes"},
-                        {"FULL", "is_full"},
-                        {"ADDRESS", "address"}};
+  const Columns columns{
+      {"NAME", "name"},       {"STATE", "state"},           {"DECOMMISSIONING", "is_decommissioning"},
+      {"ZONE", "zone"},       {"DOMAIN", "failure_domain"}, {"REPLICAS", "replica_count"},
+      {"LIVE", "live_bytes"}, {"USED", "used_bytes"},       {"CAPACITY", "capacity_bytes"},
+      {"FULL", "is_full"},    {"ADDRESS", "address"}};
   return {
       "storage",
       "Storage servers and their replicas",

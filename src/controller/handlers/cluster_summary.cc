@@ -5,6 +5,7 @@
 #include "controller/handlers/damage_status.h"
 #include "controller/handlers/drain_metrics.h"
 #include "controller/handlers/pool_status.h"
+#include "controller/placement/zones.h"
 #include "controller/term/term.h"
 #include "protocol/enum_names.h"
 
@@ -17,6 +18,7 @@ void add_node(v1::ClusterStatus& status, const char* role, const auto& descripto
   node.set_role(role);
   node.set_state(state);
   node.set_address(descriptor.address());
+  node.set_zone(descriptor.zone());
 }
 
 const char* get_cause_label(HostHealth::Cause cause) {
@@ -122,6 +124,7 @@ v1::ClusterStatus summarize_cluster(const LeadershipTerm& term) {
                                     status.catalog().unconfirmed_count()));
   }
   add_pool_status(term, status);
+  add_zone_status(inventory, status);
   add_damage_status(inventory, status);
   status.set_vm_count(inventory.vms.size());
   status.set_disk_count(inventory.disks.size());
@@ -153,6 +156,11 @@ void add_term_metrics(const LeadershipTerm& term, MetricsSnapshot& metrics) {
   for (const v1::FullStorageServer& server : status.full_storage_servers()) {
     metrics.add_gauge("handoff_controller_full_server_vms", "VMs with a replica on a server that is full.",
                       server.vm_count(), {{"server", server.name()}});
+  }
+  for (const v1::Zone& zone : status.zones()) {
+    metrics.add_gauge("handoff_controller_zone_is_lost",
+                      "1 while most hosts or most storage servers of the zone are down.",
+                      zone.is_lost() ? 1 : 0, {{"zone", zone.name()}});
   }
   add_gauge("logs", "Replicated logs.", health.log_count());
   add_gauge("degraded_logs", "Logs with a quorum, but with an unhealthy or misplaced replica.",

@@ -16,6 +16,7 @@ v1::Host describe_host(const Host& host) {
   description.set_vm_crash_count(host.record.vm_crashes().count());
   description.set_last_crashed_vm(host.record.vm_crashes().last_vm());
   *description.mutable_labels() = host.record.labels();
+  description.set_zone(host.record.zone());
   description.set_incarnation(host.record.incarnation());
   description.set_vm_count(host.load.vm_count);
   description.set_max_vm_count(host.record.max_vm_count());

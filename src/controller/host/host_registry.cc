@@ -27,6 +27,7 @@ stored::Host make_host_record(const wire::HostStatus& status) {
   record.set_address(status.address());
   record.set_incarnation(status.incarnation());
   *record.mutable_labels() = status.labels();
+  record.set_zone(status.zone());
   record.set_vm_memory_capacity_bytes(status.vm_memory_capacity_bytes());
   record.set_max_vm_count(status.max_vm_count());
   record.set_is_restarting(status.is_restarting());

@@ -1,31 +1,52 @@
 #include "controller/placement/failure_domains.h"
 
+#include "protocol/limits.h"
+
 namespace handoff::controller {
 namespace {
 
 bool has_label(const wire::StorageStatus& status) { return status.failure_domain() != status.machine(); }
 
-}  // namespace
-
-// A lost machine counts while it has replicas, so that they are not rebuilt beside the surviving ones.
-size_t count_storage_machines(const Inventory& inventory, size_t max_count) {
-  std::set<std::string_view> machines;
+// A lost server counts while it has replicas, so that they are not rebuilt beside the surviving ones.
+size_t count_distinct_names(const Inventory& inventory, size_t max_count,
+                            std::string_view (*get_name)(const StorageServer&)) {
+  std::set<std::string_view> names;
   for (const auto& [server_id, server] : inventory.servers) {
-    const std::string& machine = server.record.status().machine();
-    if (!machine.empty() && (!server.is_retired() || !server.log_ids.empty())) {
-      machines.insert(machine);
+    const std::string_view name = get_name(server);
+    if (!name.empty() && (!server.is_retired() || !server.log_ids.empty())) {
+      names.insert(name);
     }
-    if (machines.size() == max_count) {
+    if (names.size() == max_count) {
       break;
     }
   }
-  return machines.size();
+  return names.size();
+}
+
+std::string_view get_machine_name(const StorageServer& server) { return server.record.status().machine(); }
+
+std::string_view get_zone_name(const StorageServer& server) { return server.get_descriptor().zone(); }
+
+}  // namespace
+
+size_t count_storage_machines(const Inventory& inventory, size_t max_count) {
+  return count_distinct_names(inventory, max_count, get_machine_name);
 }
 
 FailureDomains::FailureDomains(const Inventory& inventory)
-    : inventory_(inventory), machine_count_(count_storage_machines(inventory, 3)) {}
+    : inventory_(inventory),
+      machine_count_(count_storage_machines(inventory, 3)),
+      uses_zones_(count_distinct_names(inventory, wire::kReplicaCount, get_zone_name) ==
+                  wire::kReplicaCount) {}
 
-bool FailureDomains::have_same_label(const StorageServer& first, const StorageServer& second) {
+bool FailureDomains::have_zones(const StorageServer& first, const StorageServer& second) const {
+  return uses_zones_ && !get_zone_name(first).empty() && !get_zone_name(second).empty();
+}
+
+bool FailureDomains::have_same_label(const StorageServer& first, const StorageServer& second) const {
+  if (have_zones(first, second)) {
+    return get_zone_name(first) == get_zone_name(second);
+  }
   const wire::StorageStatus& status = first.record.status();
   return has_label(status) && status.failure_domain() == second.record.status().failure_domain();
 }
@@ -33,7 +54,7 @@ bool FailureDomains::have_same_label(const StorageServer& first, const StorageSe
 bool FailureDomains::are_in_same_domain(const StorageServer& first, const StorageServer& second) const {
   const wire::StorageStatus& first_status = first.record.status();
   const wire::StorageStatus& second_status = second.record.status();
-  if (has_label(first_status) && has_label(second_status)) {
+  if (have_zones(first, second) || (has_label(first_status) && has_label(second_status))) {
     return have_same_label(first, second);
   }
   return machine_count_ > 1 && !first_status.machine().empty() &&

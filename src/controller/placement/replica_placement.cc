@@ -271,7 +271,7 @@ Result<std::vector<ServerId>> select_replica_set(const Inventory& inventory, Run
     const size_t max_conflict_count = domains.has_two_machines() && server_ids.size() == 2 ? 1 : 0;
     return domains.count_conflicts(server, server_ids) <= max_conflict_count &&
            std::ranges::none_of(server_ids, [&](ServerId peer_id) {
-             return FailureDomains::have_same_label(server, inventory.servers.at(peer_id));
+             return domains.have_same_label(server, inventory.servers.at(peer_id));
            });
   };
   while (server_ids.size() < wire::kReplicaCount) {

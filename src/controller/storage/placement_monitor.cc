@@ -24,8 +24,8 @@ std::vector<PlacementMonitor::ServerProperties> PlacementMonitor::list_server_pr
   std::vector<ServerProperties> properties;
   for (const auto& [server_id, server] : context_.inventory.servers) {
     const wire::StorageStatus& status = server.record.status();
-    properties.push_back(
-        {server_id, status.failure_domain(), status.machine(), server.is_up() && !server.needs_replacement});
+    properties.push_back({server_id, status.server().zone(), status.failure_domain(), status.machine(),
+                          server.is_up() && !server.needs_replacement});
   }
   return properties;
 }

@@ -17,6 +17,7 @@ class PlacementMonitor {
   // What decides whether a log is misplaced, and whether a server can take one of its replicas.
   struct ServerProperties {
     ServerId server_id;
+    std::string zone;
     std::string failure_domain;
     std::string machine;
     bool accepts_replicas;
