@@ -146,6 +146,7 @@ Add each new entry to this index. The grouping is model-labelled.
 - [Earlier figures of the flush storm](decisions/flush-storm-figures.md)
 - [Measuring whole VMs](decisions/whole-vm-benchmarks.md)
 - [Where the time of a wave goes](decisions/wave-time-profile.md)
+- [A wave on separate machines](decisions/wave-on-separate-machines.md)
 - [Where devices idle during a drain across machines](decisions/multi-machine-drain.md)
 - [Costs at fleet scale](decisions/fleet-scale.md)
 - [Simulating the 5 TiB storm](decisions/elided-storm.md)
