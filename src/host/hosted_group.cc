@@ -412,7 +412,7 @@ Task<Result<>> HostedGroup::run_disk_change(DiskChange change) {
   wire::LogCheckpoints checkpoints = previous.list_checkpoints();
   removed_logs_ = {change.generation, list_removed_log_ends(previous, change.layout)};
   prepared->disks->get_ownership().update_layout(previous.get_layout());
-  attachment_.replace_disks(std::move(prepared->disks));
+  attachment_.replace_disks(std::move(prepared->disks), prepared->promised_epoch);
   if (const Result<> reacquired =
           co_await reacquire_disks(last_epoch, std::move(checkpoints), prepared->promised_epoch);
       !reacquired) {

@@ -97,16 +97,12 @@ std::vector<ReplicatedLog*> adopt_known_ends(const GroupLogs& logs, const wire::
   return known_logs;
 }
 
-// A data log without a checkpoint may have records up to max_epoch. Returns the highest epoch that any may
-// have.
-Epoch restore_checkpoints(const GroupLogs& logs, const wire::LogCheckpoints& checkpoints, Epoch max_epoch) {
-  Epoch highest_epoch = max_epoch;
+// A data log without a checkpoint may have records up to max_epoch.
+void restore_checkpoints(const GroupLogs& logs, const wire::LogCheckpoints& checkpoints, Epoch max_epoch) {
   for (ReplicatedLog* log : logs.get_data_logs()) {
     const wire::LogCheckpoint* checkpoint = find_checkpoint(checkpoints, *log);
     log->restore_checkpoint(checkpoint != nullptr ? *checkpoint : log->get_checkpoint(max_epoch));
-    highest_epoch = std::max(highest_epoch, Epoch(log->get_checkpoint(max_epoch).max_epoch()));
   }
-  return highest_epoch;
 }
 
 Task<Result<>> commit_detachment(Holder& holder) {
@@ -166,16 +162,40 @@ Task<Result<Epoch>> OwnershipGroup::probe_promised_epoch(wire::LogCheckpoints ch
 
 Task<Result<>> OwnershipGroup::reacquire_after_restart(Epoch last_epoch, wire::LogCheckpoints checkpoints,
                                                        Epoch promised_epoch) {
-  StateMachine& machine = holder_->get_machine();
-  Reacquisition& reacquisition = holder_->get_reacquisition();
-  CO_RETURN_IF_ERROR(machine.check_state<Unowned>("reacquire"));
+  CO_RETURN_IF_ERROR(holder_->get_machine().check_state<Unowned>("reacquire"));
+  restore_state({.epoch = last_epoch, .is_pinned = is_pinned()}, checkpoints, promised_epoch);
+  co_return co_await reacquire_restored(promised_epoch);
+}
+
+void OwnershipGroup::restore_state(const RestartState& state, const wire::LogCheckpoints& checkpoints,
+                                   Epoch promised_epoch) {
   const GroupLogs& logs = holder_->get_logs();
   for (ReplicatedLog* log : adopt_known_ends(logs, checkpoints)) {
-    log->get_replicas().set_epoch(last_epoch);
+    log->get_replicas().set_epoch(state.epoch);
   }
-  const Epoch highest_epoch = restore_checkpoints(logs, checkpoints, std::max(last_epoch, promised_epoch));
-  machine.start_restart(last_epoch);
-  for (Backoff backoff(1ms, 200ms); machine.is_in<Restarting>();) {
+  // After a release, a data log may also have the destination's epoch start, as in any abort.
+  if (!state.has_released()) {
+    restore_checkpoints(logs, checkpoints, std::max(state.epoch, promised_epoch));
+  }
+  holder_->get_machine().start_restart(state);
+}
+
+Task<Result<>> OwnershipGroup::reacquire_restored(Epoch promised_epoch) {
+  StateMachine& machine = holder_->get_machine();
+  Reacquisition& reacquisition = holder_->get_reacquisition();
+  CO_RETURN_IF_ERROR((machine.check_state<Restarting, Released>("reacquire")));
+  const GroupLogs& logs = holder_->get_logs();
+  logs.open_connections();
+  // The previous process may have used the abort epoch, so a source needs an election epoch too.
+  Epoch highest_epoch =
+      std::max(promised_epoch, get_epoch() + (machine.is_in<Released>() ? kHandoffEpochOffset : 0));
+  for (const ReplicatedLog* log : logs.get_data_logs()) {
+    highest_epoch = std::max(highest_epoch, Epoch(log->get_checkpoint(get_epoch()).max_epoch()));
+  }
+  if (machine.is_outgoing_handoff_undecided()) {
+    co_await source_.wait_for_destination();
+  }
+  for (Backoff backoff(1ms, 200ms); machine.is_in<Restarting, Released>();) {
     const QuorumResponse poll = co_await probe_replicas(logs.get_ownership_log().get_replicas());
     if (!reacquisition.end_if_displaced(poll) && poll.has_quorum() &&
         co_await reacquisition.probe_data_logs()) {

@@ -65,12 +65,14 @@ Task<Result<>> Destination::resume_released(wire::Release release) {
   const auto logs = holder_.get_logs().get_owned_logs();
   CO_ASSIGN_OR_RETURN(const auto final_positions, decode_final_positions(release, logs));
   CO_ASSIGN_OR_RETURN(const wire::OwnershipRecord record, machine.start_resume(release));
+  for (size_t index = 0; index < logs.size(); ++index) {
+    logs[index]->raise_checkpoint(final_positions[index]);
+  }
   adopt_witnesses(release, holder_.get_context());
   std::vector<Future<Result<>>> starts;
   for (size_t index = 0; index < logs.size(); ++index) {
     const wire::Position position = final_positions[index];
     auto metadata = index == 0 ? std::optional(record.SerializeAsString()) : std::nullopt;
-    logs[index]->get_replicas().raise_read_floor(position);
     starts.push_back(logs[index]->start_epoch(Epoch(record.epoch()), replication::LogTail{position, {}},
                                               std::move(metadata)));
     exempt_handoff_records(*logs[index]);

@@ -23,6 +23,7 @@ class GroupLogs {
   wire::GroupLayout get_layout() const;
   void update_layout(const wire::GroupLayout& layout);
 
+  size_t get_disk_count() const { return disks_.size(); }
   replication::ReplicatedVolume& get_disk(size_t disk_index) const { return *disks_[disk_index]; }
   ReplicatedLog& get_ownership_log() const { return *owned_logs_.front(); }
   // The ownership log, then the data logs.

@@ -33,6 +33,7 @@ Result<> Holder::check_unclaimed() const {
 }
 
 void Holder::handle_transition() {
+  restart_observer_();
   auto& claimed_ids = context_.claimed_group_ids;
   if (std::exchange(has_claim_, !machine_.is_in<Unowned, Ended>())) {
     claimed_ids.erase(claimed_ids.find(logs_.get_group_id()));
@@ -75,7 +76,9 @@ void Holder::start_serving() {
 }
 
 void Holder::set_pinned(bool is_pinned) {
-  if (const auto record = machine_.set_pinned(is_pinned)) {
+  const auto record = machine_.set_pinned(is_pinned);
+  restart_observer_();
+  if (record) {
     pin_commit_ = logs_.get_ownership_log().append_metadata(record->SerializeAsString());
   }
 }

@@ -24,6 +24,7 @@ class Holder {
   // Fails if another group of this pool has claimed the same logs, because storage cannot distinguish them.
   Result<> check_unclaimed() const;
   void set_lease_observer(std::function<void(TimePoint)> observer) { lease_observer_ = std::move(observer); }
+  void set_restart_observer(std::function<void()> observer) { restart_observer_ = std::move(observer); }
   // Returns after the next transition or lease renewal.
   Task<> wait_for_change() { co_await changed_.wait(); }
   Condition& get_change_condition() { return changed_; }
@@ -53,6 +54,7 @@ class Holder {
   StateMachine machine_;
   bool has_claim_ = false;
   std::function<void(TimePoint)> lease_observer_;
+  std::function<void()> restart_observer_ = [] {};
   Condition changed_;
   Future<Error> loss_;
   // Of the last record that changed the pin.

@@ -47,6 +47,30 @@ wire::LogCheckpoints OwnershipGroup::list_checkpoints() const {
   return checkpoints;
 }
 
+bool OwnershipGroup::is_handed_off() const { return holder_->get_machine().is_handed_off(); }
+
+std::optional<RestartState> OwnershipGroup::get_restart_state() const {
+  return holder_->get_machine().get_restart_state();
+}
+
+wire::LogCheckpoint OwnershipGroup::get_checkpoint(size_t disk_index, size_t log_index) const {
+  return holder_->get_logs().get_disk(disk_index).get_logs()[log_index]->get_checkpoint(get_epoch());
+}
+
+void OwnershipGroup::set_restart_observers(
+    std::function<void()> on_state_change,
+    const std::function<void(size_t disk_index, size_t log_index)>& on_checkpoint_change) {
+  holder_->set_restart_observer(std::move(on_state_change));
+  const GroupLogs& logs = holder_->get_logs();
+  for (size_t disk_index = 0; disk_index < logs.get_disk_count(); ++disk_index) {
+    const auto& disk_logs = logs.get_disk(disk_index).get_logs();
+    for (size_t log_index = 0; log_index < disk_logs.size(); ++log_index) {
+      disk_logs[log_index]->set_checkpoint_observer(
+          std::bind_front(on_checkpoint_change, disk_index, log_index));
+    }
+  }
+}
+
 Result<wire::LogEnd> OwnershipGroup::read_log_end(const wire::LogLayout& log) {
   RETURN_IF_ERROR(holder_->get_machine().check_state<Owned>("read the end of"));
   for (ReplicatedLog* candidate : holder_->get_logs().get_owned_logs()) {

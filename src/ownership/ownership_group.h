@@ -62,6 +62,22 @@ class OwnershipGroup {
   // had other disks, promised_epoch must be the result of probe_promised_epoch.
   Task<Result<>> reacquire_after_restart(Epoch last_epoch, wire::LogCheckpoints checkpoints,
                                          Epoch promised_epoch = Epoch());
+  // The two steps of reacquire_after_restart, for a process that has crashed in any phase. The checkpoints
+  // may lack records that were in flight. A source in doubt first waits like Source::resolve_in_doubt.
+  // Precondition of restore_state: the group has had no other call.
+  void restore_state(const RestartState& state, const wire::LogCheckpoints& checkpoints,
+                     Epoch promised_epoch = Epoch());
+  Task<Result<>> reacquire_restored(Epoch promised_epoch = Epoch());
+  // Whether the ownership has ended because the destination of a handoff has resumed.
+  bool is_handed_off() const;
+  // Returns nullopt if a next process must not continue this ownership.
+  std::optional<RestartState> get_restart_state() const;
+  wire::LogCheckpoint get_checkpoint(size_t disk_index, size_t log_index) const;
+  // Each is called before the change has an effect on storage or on a guest. on_state_change covers
+  // get_restart_state and all checkpoints. They must not change the group.
+  void set_restart_observers(
+      std::function<void()> on_state_change,
+      const std::function<void(size_t disk_index, size_t log_index)>& on_checkpoint_change);
   // Returns the highest epoch that a quorum of any log reports as promised. Fails if the layout predates a
   // resize, as the reacquisition would. `checkpoints` are those of the group that this one will replace.
   Task<Result<Epoch>> probe_promised_epoch(wire::LogCheckpoints checkpoints);

@@ -66,7 +66,7 @@ Task<Result<>> Source::reacquire_released() {
   co_return machine.check_state<Owned>("abort the release of");
 }
 
-Task<InDoubtOutcome> Source::resolve_in_doubt() {
+Task<> Source::wait_for_destination() {
   const StateMachine& machine = holder_.get_machine();
   Reacquisition& reacquisition = holder_.get_reacquisition();
   replication::ReplicaSet& replicas = holder_.get_logs().get_ownership_log().get_replicas();
@@ -94,12 +94,15 @@ Task<InDoubtOutcome> Source::resolve_in_doubt() {
     }
     co_await backoff.wait_for_retry();
   }
+}
+
+Task<InDoubtOutcome> Source::resolve_in_doubt() {
+  co_await wait_for_destination();
   if (co_await reacquire_released()) {
     co_return InDoubtOutcome::kReacquired;
   }
-  const auto* end = machine.find_state<Ended>();
-  co_return end != nullptr && end->cause == Ended::kHandedOff ? InDoubtOutcome::kDestinationResumed
-                                                              : InDoubtOutcome::kLost;
+  co_return holder_.get_machine().is_handed_off() ? InDoubtOutcome::kDestinationResumed
+                                                  : InDoubtOutcome::kLost;
 }
 
 bool Source::can_revoke_commit() const { return holder_.get_machine().is_in<Released>(); }

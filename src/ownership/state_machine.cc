@@ -48,9 +48,38 @@ void StateMachine::start_election() { transition_from<Unowned>(Electing{}); }
 
 void StateMachine::repeat_election() { transition_from<Acquiring>(Electing{}); }
 
-void StateMachine::start_restart(Epoch last_epoch) {
-  epoch_ = last_epoch;
-  transition_from<Unowned>(Restarting{});
+void StateMachine::start_restart(const RestartState& previous) {
+  epoch_ = previous.epoch;
+  is_pinned_ = previous.is_pinned;
+  incoming_migration_id_ = previous.incoming_migration_id;
+  if (!previous.has_released()) {
+    transition_from<Unowned>(Restarting{.is_resuming = previous.phase == RestartPhase::kResuming});
+    return;
+  }
+  OutgoingHandoff handoff{.migration_id = previous.outgoing_migration_id};
+  if (previous.phase != RestartPhase::kInDoubt) {
+    handoff.status =
+        previous.phase == RestartPhase::kRevoked ? OutgoingHandoff::kRevoked : OutgoingHandoff::kAborted;
+  }
+  transition_from<Unowned>(Released{std::move(handoff)});
+}
+
+std::optional<RestartState> StateMachine::get_restart_state() const {
+  if (is_in<Unowned, Electing, Acquiring, Surrendering, Ended>()) {
+    return std::nullopt;
+  }
+  RestartState state{
+      .phase = is_incoming_handoff_undecided() ? RestartPhase::kResuming : RestartPhase::kOwned,
+      .epoch = epoch_,
+      .is_pinned = is_pinned_,
+      .incoming_migration_id = incoming_migration_id_};
+  if (const OutgoingHandoff* handoff = find_outgoing_handoff()) {
+    // In the order of OutgoingHandoff::Status.
+    constexpr std::array kPhases{RestartPhase::kInDoubt, RestartPhase::kAborted, RestartPhase::kRevoked};
+    state.phase = kPhases[handoff->status];
+    state.outgoing_migration_id = handoff->migration_id;
+  }
+  return state;
 }
 
 wire::OwnershipRecord StateMachine::start_recovered_epoch(Epoch epoch) {
@@ -97,7 +126,7 @@ void StateMachine::record_release(MigrationId migration_id) {
 }
 
 void StateMachine::start_reacquisition(TimePoint now) {
-  Reacquiring next{.interruption = {.start_time = now, .is_resuming = is_in<Resuming>()}};
+  Reacquiring next{.interruption = {.start_time = now, .is_resuming = is_incoming_handoff_undecided()}};
   if (const auto* recommitting = find_state<Recommitting>()) {
     next.interruption = recommitting->interruption;
   } else if (const auto* released = find_state<Released>()) {
@@ -153,7 +182,8 @@ void StateMachine::end_ownership(Ended end) {
 }
 
 Displacement StateMachine::get_displacement(const wire::ReplicaState& replica, ServerId server_id) const {
-  if (replica.last().epoch() <= epoch_ || !is_guard_enabled("reacquisition_check")) {
+  if (replica.last().epoch() <= epoch_ || !is_guard_enabled("reacquisition_check") ||
+      !is_guard_enabled("epoch_check")) {
     return Displacement::kNone;
   }
   const wire::OwnershipState record_state = decode_ownership_record(replica).state();
@@ -278,7 +308,9 @@ bool StateMachine::is_outgoing_handoff_undecided() const {
 
 bool StateMachine::is_incoming_handoff_undecided() const {
   const Interruption* interruption = find_interruption();
-  return is_in<Resuming, Surrendering>() || (interruption != nullptr && interruption->is_resuming);
+  const auto* restarting = find_state<Restarting>();
+  return is_in<Resuming, Surrendering>() || (restarting != nullptr && restarting->is_resuming) ||
+         (interruption != nullptr && interruption->is_resuming);
 }
 
 }  // namespace handoff::ownership

@@ -13,6 +13,7 @@
 #include "base/common/clock.h"
 #include "base/common/identifiers.h"
 #include "base/common/result.h"
+#include "ownership/restart_state.h"
 #include "protocol/ownership.pb.h"
 #include "protocol/storage.pb.h"
 
@@ -62,7 +63,10 @@ struct Unowned {
 // An attach or takeover fences the ownership log, and waits for the earlier leases.
 struct Electing {};
 // A new process probes whether another holder has followed the previous process.
-struct Restarting {};
+struct Restarting {
+  // See Interruption.
+  bool is_resuming = false;
+};
 // The OWNED record of an attach or takeover was sent.
 struct Acquiring {};
 // The RESUMED record was sent.
@@ -134,6 +138,7 @@ class StateMachine {
   Result<> check_state(std::string_view operation) const {
     return is_in<States...>() ? Result<>() : Failure(make_state_error(operation));
   }
+  bool is_handed_off() const { return is_in<Ended>() && find_state<Ended>()->cause == Ended::kHandedOff; }
   // Precondition: the state is Ended.
   Error make_end_error() const;
   // The epoch of the last ownership record that was sent; 0 before the first.
@@ -151,6 +156,9 @@ class StateMachine {
   bool is_outgoing_handoff_undecided() const;
   bool is_incoming_handoff_undecided() const;
 
+  // Returns nullopt if a next process must not continue this ownership.
+  std::optional<RestartState> get_restart_state() const;
+
   bool is_pinned() const { return is_pinned_; }
   // Returns a record to append, if this is the owner and its last record has another value.
   std::optional<wire::OwnershipRecord> set_pinned(bool is_pinned);
@@ -161,7 +169,8 @@ class StateMachine {
   void start_election();
   // The epoch of the last election is below the minimum epoch of a log.
   void repeat_election();
-  void start_restart(Epoch last_epoch);
+  // Enters Released or Restarting.
+  void start_restart(const RestartState& previous);
   wire::OwnershipRecord start_recovered_epoch(Epoch epoch);
   // Fails, and changes nothing, if the release is for another host or is outdated.
   // Precondition: record_probed_epoch was called.

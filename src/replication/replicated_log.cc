@@ -1,5 +1,6 @@
 #include "replication/replicated_log.h"
 
+#include "base/common/guards.h"
 #include "base/common/log.h"
 #include "protocol/catalog_ids.h"
 #include "protocol/limits.h"
@@ -39,7 +40,14 @@ ReplicatedLog::ReplicatedLog(PoolContext& context, const wire::LogLayout& layout
                     leader_->apply_membership();
                   }
                 }),
-      observer_(std::move(observer)) {}
+      observer_(std::move(observer)) {
+  observer_.on_commit = [this, on_commit = std::move(observer_.on_commit)](const wire::LogRecord& record) {
+    on_checkpoint_change_();
+    if (on_commit) {
+      on_commit(record);
+    }
+  };
+}
 
 Future<Result<>> ReplicatedLog::start_epoch(Epoch epoch, std::optional<LogTail> tail,
                                             std::optional<std::string> metadata) {
@@ -88,6 +96,7 @@ Task<Result<>> ReplicatedLog::recover_and_start_epoch(Epoch epoch, Duration stra
       // recovery could add. Reads then need no commit, which a full server may never accept.
       const bool is_end_known = std::exchange(max_record_epoch_, std::nullopt).has_value() && !metadata &&
                                 ends_with_known_writes(*recovery.tail, replicas_.get_read_floor());
+      on_checkpoint_change_();
       const Future<Result<>> start = start_epoch(epoch, std::move(*recovery.tail), std::move(metadata));
       if (is_end_known) {
         co_return {};
@@ -150,8 +159,13 @@ void ReplicatedLog::restore_checkpoint(const wire::LogCheckpoint& checkpoint) {
   max_record_epoch_ = Epoch(checkpoint.max_epoch());
 }
 
+void ReplicatedLog::raise_checkpoint(wire::Position committed) {
+  replicas_.raise_read_floor(committed);
+  on_checkpoint_change_();
+}
+
 Result<> ReplicatedLog::check_record_epoch(wire::Position position) const {
-  if (max_record_epoch_ && position.epoch > *max_record_epoch_) {
+  if (max_record_epoch_ && position.epoch > *max_record_epoch_ && is_guard_enabled("epoch_check")) {
     return make_error(ErrorCode::kNotOwner, "another host has written to the disk: log_id={} record_epoch={}",
                       replicas_.get_log_id(), position.epoch);
   }

@@ -41,6 +41,13 @@ class ReplicatedLog {
   wire::LogCheckpoint get_checkpoint(Epoch owner_epoch) const;
   // It applies until recover_and_start_epoch has verified it.
   void restore_checkpoint(const wire::LogCheckpoint& checkpoint);
+  // Raises the read floor, and notifies the observer.
+  void raise_checkpoint(wire::Position committed);
+  // `observer` is called when get_checkpoint has changed: after a commit, before the record's waiters run,
+  // and after the verification, before the epoch start is sent.
+  void set_checkpoint_observer(std::function<void()> observer) {
+    on_checkpoint_change_ = std::move(observer);
+  }
   // Fails if the checkpoint shows that the record at `position` is a later owner's.
   Result<> check_record_epoch(wire::Position position) const;
 
@@ -69,6 +76,7 @@ class ReplicatedLog {
 
   ReplicaSet replicas_;
   LogObserver observer_;
+  std::function<void()> on_checkpoint_change_ = [] {};
   bool is_deferring_ = true;
   // LogCheckpoint.max_epoch, until the checkpoint is verified.
   std::optional<Epoch> max_record_epoch_;

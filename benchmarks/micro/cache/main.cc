@@ -132,7 +132,8 @@ void compare_with_lru(double zipf_exponent, double scan_fraction) {
   std::mt19937_64 random(std::random_device{}());
   std::discrete_distribution<uint64_t> zipf(kBlockCount, 0.5, kBlockCount + 0.5,
                                             [&](double rank) { return std::pow(rank, -zipf_exponent); });
-  BlockAllocator allocator(kCapacity);
+  CacheRegion region(-1, kCapacity);
+  BlockAllocator allocator(region, {});
   BlockList free_blocks;
   allocator.allocate_blocks(kCapacity, 0, free_blocks);
   BlockTable table;

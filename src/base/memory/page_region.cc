@@ -1,5 +1,6 @@
 #include "base/memory/page_region.h"
 
+#include <linux/mman.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -22,6 +23,20 @@ std::byte* map_pages(size_t size) {
       mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   HANDOFF_CHECK(pages != MAP_FAILED, "out of memory: size={}", size);
   return static_cast<std::byte*>(pages);
+}
+
+// The kernel maps a huge page of a file only at an aligned address. Precondition: `size` is aligned too.
+std::byte* map_file(size_t size, PageSource source) {
+  std::byte* const reservation = map_pages(size + kHugePageSize);
+  const size_t padding_size = -reinterpret_cast<uintptr_t>(reservation) % kHugePageSize;
+  std::byte* const pages = reservation + padding_size;
+  HANDOFF_CHECK(mmap(pages, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, source.descriptor,
+                     static_cast<off_t>(source.offset)) != MAP_FAILED,
+                "cannot map a memory file: size={} offset={} errno={}", size, source.offset, errno);
+  munmap(reservation, padding_size);
+  munmap(pages + size, kHugePageSize - padding_size);
+  madvise(pages, size, MADV_DONTDUMP);
+  return pages;
 }
 
 // One thread for all regions. Creating a thread maps its stack, which waits for any running population.
@@ -68,10 +83,15 @@ class PopulationThread {
 
 }  // namespace
 
-PageRegion::PageRegion(size_t size) : size_(align_up(size, kBlockSize)), data_(map_pages(size_)) {
-  if (size_ > kHugePageSize) {
+PageRegion::PageRegion(size_t size, PageSource source)
+    : is_shared_(source.descriptor >= 0),
+      size_(align_up(size, is_shared_ ? kHugePageSize : kBlockSize)),
+      data_(is_shared_ ? map_file(size_, source) : map_pages(size_)) {
+  if (!source.has_huge_pages) {
+    madvise(data_, size_, MADV_NOHUGEPAGE);
+  } else if (size_ > kHugePageSize) {
     // If the kernel has no transparent huge pages, this fails and the pages are ordinary ones.
-    madvise(data_, size_ - kBlockSize, MADV_HUGEPAGE);
+    madvise(data_, is_shared_ ? size_ : size_ - kBlockSize, MADV_HUGEPAGE);
   }
 }
 
@@ -90,15 +110,22 @@ void PageRegion::populate_after(size_t used_size) {
 }
 
 void PageRegion::populate_range(size_t begin, size_t end) {
-  if (population_.valid() && population_.wait_for(0s) != std::future_status::ready) {
+  if (!is_shared_ && population_.valid() && population_.wait_for(0s) != std::future_status::ready) {
     return;
   }
-  begin = std::max(populated_size_, align_down(begin, kBlockSize));
+  // The pages of a file that the user has touched first must still be collapsed.
+  begin = is_shared_ ? populated_size_ : std::max(populated_size_, align_down(begin, kBlockSize));
   populated_size_ = std::clamp<size_t>(align_up(end, kHugePageSize), populated_size_, size_);
-  std::packaged_task<void()> task([data = data_, begin, limit = populated_size_] {
+  std::packaged_task<void()> task([data = data_, begin, limit = populated_size_, is_shared = is_shared_] {
     // In steps, because each call blocks the process's calls of mmap. A failure leaves the faults to the
     // user.
     for (size_t offset = begin; offset < limit; offset += kHugePageSize) {
+      if (is_shared) {
+        // By default, a fault gives a memory file only small pages, which delay the exit of the process by 70
+        // ms for each GiB. The collapse needs one resident page.
+        madvise(data + offset, kBlockSize, MADV_POPULATE_WRITE);
+        madvise(data + offset, kHugePageSize, MADV_COLLAPSE);
+      }
       madvise(data + offset, std::min(kHugePageSize, limit - offset), MADV_POPULATE_WRITE);
     }
   });

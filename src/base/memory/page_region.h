@@ -1,15 +1,25 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <future>
 
 namespace handoff {
 
-// Anonymous memory that its owner uses from the start, and that becomes resident only as it is used.
-// It consists of huge pages, except at its end, where an allocator may keep a small header.
+struct PageSource {
+  // A memory file, whose contents outlive the process and are not in its core dump, or -1 for anonymous
+  // memory.
+  int descriptor = -1;
+  // A multiple of the size of a huge page.
+  uint64_t offset = 0;
+  bool has_huge_pages = true;
+};
+
+// Memory that its owner uses from the start, and that becomes resident only as it is used.
+// Anonymous memory has no huge page at its end, where an allocator may keep a small header.
 class PageRegion {
  public:
-  explicit PageRegion(size_t size);
+  explicit PageRegion(size_t size, PageSource source = {});
   ~PageRegion();
   PageRegion(const PageRegion&) = delete;
   PageRegion& operator=(const PageRegion&) = delete;
@@ -21,10 +31,12 @@ class PageRegion {
   // Makes another thread fault in the pages that follow the first used_size bytes. In a virtual machine, the
   // first access to a huge page can take milliseconds, which must not stall an event loop.
   void populate_after(size_t used_size);
-  // The same for the bytes from `begin` to `end`, unless a population is still running.
+  // The same for the bytes from `begin` to `end`. For anonymous memory, it has no effect while a population
+  // is running.
   void populate_range(size_t begin, size_t end);
 
  private:
+  bool is_shared_;
   size_t size_;
   std::byte* data_;
   size_t populated_size_ = 0;

@@ -46,10 +46,11 @@ class AccessControl {
 
   RequestTimer& get_request_timer() { return request_timer_; }
   DiskSet& get_disks() const { return *disks_; }
-  // Resets the request counters. Precondition: no request that was started as the owner is in progress.
-  void replace_disks(std::shared_ptr<DiskSet> disks) {
-    disks_ = std::move(disks);
-    counters_.assign(disks_->get_caches().size(), {});
+  // Resets the request counters, and returns the previous disks. Precondition: no request that was started as
+  // the owner is in progress.
+  std::shared_ptr<DiskSet> replace_disks(std::shared_ptr<DiskSet> disks) {
+    counters_.assign(disks->get_caches().size(), {});
+    return std::exchange(disks_, std::move(disks));
   }
 
   void set_mode(AccessMode mode) {

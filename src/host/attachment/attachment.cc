@@ -77,9 +77,19 @@ Result<> Attachment::check_removed_disks_are_unused(const wire::GroupLayout& lay
   return {};
 }
 
-void Attachment::replace_disks(std::shared_ptr<DiskSet> disks) {
+Result<ownership::RestartState> Attachment::restore_disks() {
+  const wire::GroupLayout layout = get_ownership().get_layout();
+  ASSIGN_OR_RETURN(cache::RecoveredGroup recovered, claim_recovered_group(environment_.cache_shard, layout));
+  access_.replace_disks(std::make_shared<DiskSet>(environment_, layout, std::move(recovered)));
+  observe_storage_lease();
+  return get_ownership().get_restart_state().value();
+}
+
+void Attachment::replace_disks(std::shared_ptr<DiskSet> disks, Epoch promised_epoch) {
   disks->get_ownership().set_pinned(get_ownership().is_pinned());
-  access_.replace_disks(std::move(disks));
+  disks->inherit_state(get_disks(), promised_epoch);
+  const std::shared_ptr<DiskSet> previous_disks = access_.replace_disks(std::move(disks));
+  layout_observer_();
   observe_storage_lease();
   update_exports();
   if (vm_) {
@@ -205,7 +215,7 @@ Task<Result<>> Attachment::create_vm(wire::VmSpec spec, Factory create) {
                          spec.name());
   }
   vm_spec_ = spec;
-  get_ownership().set_pinned(!spec.qemu().domain().blockers().empty());
+  get_ownership().set_pinned(get_ownership().is_pinned() || !spec.qemu().domain().blockers().empty());
   nbd::Server* const server = &environment_.nbd_server;
   VmConfig config{.spec = std::move(spec),
                   .disks = exports_,

@@ -37,12 +37,19 @@ class Attachment {
     return index < exports_.size() ? exports_[index].disk_name : "";
   }
 
+  // Replaces the disks by those that an earlier process has left in the cache region. It must directly follow
+  // the construction, and DiskSet::reacquire_after_crash comes next. It fails like claim_recovered_group.
+  Result<ownership::RestartState> restore_disks();
+  // `observer` is called during replace_disks, while the next process could restore both the old and the new
+  // disks. get_definition already returns the new ones.
+  void set_layout_observer(std::function<void()> observer) { layout_observer_ = std::move(observer); }
   // After a failed incoming handoff: replaces the disks by unowned, empty ones, and keeps the connections.
   void reset_to_incoming();
   // Fails if a disk that `layout` lacks has a client.
   Result<> check_removed_disks_are_unused(const wire::GroupLayout& layout) const;
   // Keeps the connections to the disks that both sets have. Precondition: the requests are quiesced.
-  void replace_disks(std::shared_ptr<DiskSet> disks);
+  // promised_epoch is the result of their probe_promised_epoch.
+  void replace_disks(std::shared_ptr<DiskSet> disks, Epoch promised_epoch);
   // Must follow replace_disks, and may be repeated. Precondition: the group has a VM.
   Task<Result<>> pass_disks_to_vm() { return vm_->set_disks(exports_); }
   // Closes the connections and cancels their requests.
@@ -95,6 +102,7 @@ class Attachment {
   std::vector<hypervisor::DiskAttachment> exports_;
   // The key is the export's name.
   std::map<std::string, ExportDevices> devices_;
+  std::function<void()> layout_observer_ = [] {};
   Duration incoming_pause_{};
   std::optional<wire::VmSpec> vm_spec_;
   std::unique_ptr<hypervisor::VirtualMachine> vm_;

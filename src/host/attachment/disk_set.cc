@@ -7,12 +7,33 @@
 namespace handoff::attachment {
 
 DiskSet::DiskSet(const Environment& environment, const wire::GroupLayout& layout)
-    : ownership_(environment.storage_pool, layout) {
+    : ownership_(environment.storage_pool, layout),
+      publisher_(environment.cache_shard.get_region(), ownership_, layout) {
   for (const wire::DiskLayout& disk : layout.disks()) {
-    auto base = disk.has_base() ? environment.storage_pool.open_image(disk.base()) : nullptr;
-    caches_.push_back(std::make_unique<cache::CachedDisk>(
-        environment.cache_shard, ownership_.get_disk(caches_.size()), std::move(base)));
+    add_cache(environment, disk, {.record = publisher_.get_disk_record(caches_.size())});
   }
+}
+
+DiskSet::DiskSet(const Environment& environment, const wire::GroupLayout& layout,
+                 cache::RecoveredGroup recovered)
+    : ownership_(environment.storage_pool, layout), publisher_(recovered, ownership_, layout) {
+  for (const wire::DiskLayout& disk : layout.disks()) {
+    add_cache(environment, disk, std::move(recovered.disks[caches_.size()]));
+  }
+}
+
+void DiskSet::add_cache(const Environment& environment, const wire::DiskLayout& disk,
+                        cache::DiskMemory memory) {
+  auto base = disk.has_base() ? environment.storage_pool.open_image(disk.base()) : nullptr;
+  caches_.push_back(std::make_unique<cache::CachedDisk>(
+      environment.cache_shard, ownership_.get_disk(caches_.size()), std::move(base), std::move(memory)));
+}
+
+Task<Result<>> DiskSet::reacquire_after_crash() {
+  const Result<> reacquired = co_await ownership_.reacquire_restored();
+  // After a failure the logs are closed, so that a waiting flush fails.
+  std::ranges::for_each(caches_, &cache::CachedDisk::resume_writeback);
+  co_return reacquired;
 }
 
 cache::WritebackStatus DiskSet::get_writeback_status() const {

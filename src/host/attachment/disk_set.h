@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "host/attachment/environment.h"
+#include "host/attachment/ownership_publisher.h"
 #include "host/cache/cached_disk.h"
 #include "ownership/ownership_group.h"
 
@@ -14,6 +15,17 @@ namespace handoff::attachment {
 class DiskSet {
  public:
   DiskSet(const Environment& environment, const wire::GroupLayout& layout);
+  // Continues the ownership and the caches of an earlier process. No request may run before
+  // reacquire_after_crash has succeeded. `recovered` is from claim_recovered_group.
+  DiskSet(const Environment& environment, const wire::GroupLayout& layout, cache::RecoveredGroup recovered);
+
+  // Succeeds if no other owner has intervened and storage has every record that had committed. Then it
+  // resumes the writeback. It retries through storage failures, and must be called only once.
+  Task<Result<>> reacquire_after_crash();
+  // See OwnershipPublisher.
+  void inherit_state(const DiskSet& previous, Epoch promised_epoch) {
+    publisher_.inherit_state(previous.ownership_, promised_epoch);
+  }
 
   ownership::OwnershipGroup& get_ownership() { return ownership_; }
   // In layout order.
@@ -29,10 +41,14 @@ class DiskSet {
   Task<Result<>> flush_for_switchover();
 
  private:
+  void add_cache(const Environment& environment, const wire::DiskLayout& disk, cache::DiskMemory memory);
   Task<Result<>> run_on_caches(const std::function<Task<Result<>>(cache::CachedDisk&)>& operation);
 
   ownership::OwnershipGroup ownership_;
   std::vector<std::unique_ptr<cache::CachedDisk>> caches_;
+  // Destroyed first, so that no recovery finds the group without its blocks. The caches do not access their
+  // records when they are destroyed.
+  OwnershipPublisher publisher_;
 };
 
 }  // namespace handoff::attachment

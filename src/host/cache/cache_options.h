@@ -35,6 +35,9 @@ struct CacheOptions {
   // has at least this much more to write back.
   uint64_t forwarding_threshold_bytes = kAutomaticForwarding;
   DirtyBlocksFactory dirty_blocks_factory = create_dirty_blocks;
+  // The memory file of the cache region, which the caller keeps open. The cache recovers what an earlier
+  // process, which must have exited, has left in it. With -1, nothing outlives the process.
+  int memory_fd = -1;
 };
 
 }  // namespace handoff::cache

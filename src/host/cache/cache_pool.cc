@@ -13,8 +13,7 @@ constexpr size_t kBatchDivisor = 64;
 // Prevents an overflow in deadlines.
 constexpr Duration kHighestMaxDirtyAge = std::chrono::years(1);
 
-CacheLimits compute_limits(const CacheOptions& options, size_t shard_count) {
-  const size_t block_count = std::max(options.capacity_bytes / kBlockSize, kMinBlockCount);
+CacheLimits compute_limits(const CacheOptions& options, size_t block_count, size_t shard_count) {
   const auto dirty_count = std::clamp<size_t>(options.max_dirty_bytes / kBlockSize, 1, block_count * 3 / 4);
   return {
       .block_count = block_count,
@@ -32,16 +31,32 @@ CacheLimits compute_limits(const CacheOptions& options, size_t shard_count) {
 }  // namespace
 
 CachePool::CachePool(const CacheOptions& options, const std::vector<Runtime*>& shards)
-    : limits_(compute_limits(options, shards.size())),
+    : region_(options.memory_fd, std::max(options.capacity_bytes / kBlockSize, kMinBlockCount)),
+      limits_(compute_limits(options, region_.get_block_count(), shards.size())),
       dirty_blocks_factory_(options.dirty_blocks_factory),
-      allocator_(limits_.block_count),
-      base_layer_(std::make_unique<BaseLayer>(limits_.block_count)) {
+      base_layer_(std::make_unique<BaseLayer>(limits_.block_count)),
+      recovered_(recover_region(region_, *base_layer_)),
+      allocator_(region_, std::move(recovered_.free_blocks)) {
+  std::ranges::sort(recovered_.groups, std::greater(),
+                    [](const auto& group) { return group.state.record_id; });
   for (Runtime* runtime : shards) {
     slots_.emplace_back(std::make_shared<ShardSlot>())->runtime = runtime;
   }
 }
 
 CachePool::~CachePool() = default;
+
+std::optional<RecoveredGroup> CachePool::take_recovered_group(
+    const std::function<bool(const RecoveredGroup&)>& predicate) {
+  const std::lock_guard lock(recovered_groups_mutex_);
+  const auto entry = std::ranges::find_if(recovered_.groups, predicate);
+  if (entry == recovered_.groups.end()) {
+    return std::nullopt;
+  }
+  RecoveredGroup group = std::move(*entry);
+  recovered_.groups.erase(entry);
+  return group;
+}
 
 // Each disk needs at least one block of it.
 size_t CachePool::get_dirty_reserve_block_count() const {

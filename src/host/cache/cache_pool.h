@@ -9,6 +9,7 @@
 #include "host/cache/cache_options.h"
 #include "host/cache/handoff/convergence_queue.h"
 #include "host/cache/memory/block_allocator.h"
+#include "host/cache/region/recovery.h"
 
 namespace handoff::cache {
 
@@ -46,11 +47,16 @@ class CachePool {
 
   const CacheLimits& get_limits() const { return limits_; }
   DirtyBlocksFactory get_dirty_blocks_factory() const { return dirty_blocks_factory_; }
+  CacheRegion& get_region() { return region_; }
   BlockAllocator& get_allocator() { return allocator_; }
   BaseLayer& get_base_layer() { return *base_layer_; }
   LinkPriority& get_link_priority() { return *link_priority_; }
   ConvergenceQueue& get_convergence_queue() { return convergence_queue_; }
   const std::vector<std::shared_ptr<ShardSlot>>& get_slots() const { return slots_; }
+
+  // Returns the latest recovered group that satisfies `predicate` and has not been taken. Thread-safe.
+  std::optional<RecoveredGroup> take_recovered_group(
+      const std::function<bool(const RecoveredGroup&)>& predicate);
 
   void add_disks(int count) { disk_count_ += count; }
   size_t get_disk_count() const { return disk_count_; }
@@ -67,10 +73,13 @@ class CachePool {
   bool has_dirty_pressure() const { return has_dirty_pressure_; }
 
  private:
+  CacheRegion region_;
   CacheLimits limits_;
   DirtyBlocksFactory dirty_blocks_factory_;
-  BlockAllocator allocator_;
   std::unique_ptr<BaseLayer> base_layer_;
+  std::mutex recovered_groups_mutex_;
+  RecoveredRegion recovered_;
+  BlockAllocator allocator_;
   std::shared_ptr<LinkPriority> link_priority_ = std::make_shared<LinkPriority>();
   // Shared with posted functions, which may outlive the pool.
   std::vector<std::shared_ptr<ShardSlot>> slots_;

@@ -56,11 +56,26 @@ wire::CacheStats CacheShard::get_stats() const {
   return stats;
 }
 
-BlockTable& CacheShard::create_table() {
+void CacheShard::discard_group(RecoveredGroup group) {
+  group.record->state.clear();
+  for (DiskMemory& disk : group.disks) {
+    if (disk.table) {
+      retire_table(add_table(std::move(disk.table)));
+    }
+  }
+}
+
+void CacheShard::discard_unclaimed_groups() {
+  while (auto group = take_recovered_group([](const RecoveredGroup& /*group*/) { return true; })) {
+    discard_group(std::move(*group));
+  }
+}
+
+BlockTable& CacheShard::add_table(std::unique_ptr<BlockTable> table) {
   pool_.add_disks(1);
   // The pressure threshold depends on the disk count.
   publish_dirty_blocks(0);
-  return *tables_.emplace_back(std::make_unique<BlockTable>());
+  return *tables_.emplace_back(std::move(table));
 }
 
 void CacheShard::retire_table(BlockTable& table) {

@@ -41,6 +41,17 @@ class CacheShard {
   // Shared by all shards of the host.
   LinkPriority& get_link_priority() const { return pool_.get_link_priority(); }
 
+  CacheRegion& get_region() const { return pool_.get_region(); }
+  // See CachePool.
+  std::optional<RecoveredGroup> take_recovered_group(
+      const std::function<bool(const RecoveredGroup&)>& predicate) {
+    return pool_.take_recovered_group(predicate);
+  }
+  // Erases the record, and frees the blocks in the background.
+  void discard_group(RecoveredGroup group);
+  // Discards the recovered groups of the host that nobody has taken.
+  void discard_unclaimed_groups();
+
   // The remaining methods are internal to this library.
 
   const CacheLimits& get_limits() const { return pool_.get_limits(); }
@@ -53,8 +64,8 @@ class CacheShard {
   BaseLayer& get_base_layer() { return pool_.get_base_layer(); }
   Runtime& get_runtime() { return *slot_.runtime; }
 
-  // Returns an empty table that takes part in eviction until retire_table.
-  BlockTable& create_table();
+  // The table takes part in eviction until retire_table.
+  BlockTable& add_table(std::unique_ptr<BlockTable> table);
   // Frees the table and its blocks in the background.
   void retire_table(BlockTable& table);
 

@@ -9,10 +9,10 @@ namespace handoff::cache {
 
 struct CachedDisk::Components {
   Components(CacheShard& shard, replication::VolumeStore& overlay_store,
-             std::shared_ptr<replication::VolumeStore> base_store)
+             std::shared_ptr<replication::VolumeStore> base_store, DiskMemory& memory)
       : cache_shard(shard),
         store(overlay_store),
-        overlay(shard, store),
+        overlay(shard, store, memory),
         base(shard, std::move(base_store)),
         dirty_blocks(shard.get_dirty_blocks_factory()(shard, store.get_geometry(), overlay)),
         writeback(shard, store, *dirty_blocks),
@@ -31,13 +31,27 @@ struct CachedDisk::Components {
   UpdateReceiver receiver;
   RecentWrites recent_writes;
   std::unique_ptr<UpdateSender> sender;
+  // Until resume_writeback.
+  std::vector<ZeroHandle> recovered_zero_ranges;
   uint64_t attempt_count = 0;
   bool has_accepted_write = false;
 };
 
 CachedDisk::CachedDisk(CacheShard& shard, replication::VolumeStore& overlay,
-                       std::shared_ptr<replication::VolumeStore> base)
-    : components_(std::make_unique<Components>(shard, overlay, std::move(base))) {}
+                       std::shared_ptr<replication::VolumeStore> base, DiskMemory memory)
+    : components_(std::make_unique<Components>(shard, overlay, std::move(base), memory)) {
+  if (memory.dirty_queues.empty()) {
+    components_->writeback.start_writeback({});
+    return;
+  }
+  components_->has_accepted_write = true;
+  components_->dirty_blocks->add_recovered_blocks(std::move(memory.dirty_queues));
+  components_->recovered_zero_ranges = std::move(memory.zero_ranges);
+}
+
+void CachedDisk::resume_writeback() {
+  components_->writeback.start_writeback(std::move(components_->recovered_zero_ranges));
+}
 
 CachedDisk::~CachedDisk() = default;
 

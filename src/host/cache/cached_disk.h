@@ -17,9 +17,13 @@ class CachedDisk final : public BlockDevice {
   // `shard` and `overlay` must outlive the disk. `base` is null without a base image; a fill in flight
   // keeps it alive, at most until `shard` is destroyed.
   CachedDisk(CacheShard& shard, replication::VolumeStore& overlay,
-             std::shared_ptr<replication::VolumeStore> base);
+             std::shared_ptr<replication::VolumeStore> base, DiskMemory memory = {});
   // Discards the overlay state, dirty or not, in O(1). Precondition: no call is in progress.
   ~CachedDisk() override;
+
+  // Must be called once for a recovered disk, when the overlay accepts appends or never will. Until then, a
+  // flush waits, and no other request is allowed.
+  void resume_writeback();
 
   uint64_t get_size() const override;
   Task<Result<BufferList>> read(ByteRange range) override;

@@ -12,8 +12,17 @@ constexpr uint64_t kMapFillSize = 64 * kMiB;
 
 }  // namespace
 
-OverlayCache::OverlayCache(CacheShard& shard, replication::VolumeStore& store)
-    : shard_(shard), store_(store), table_(&shard.create_table()) {}
+OverlayCache::OverlayCache(CacheShard& shard, replication::VolumeStore& store, DiskMemory& memory)
+    : shard_(shard),
+      store_(store),
+      publisher_(shard.get_region(), memory.record),
+      table_(memory.table ? &shard.add_table(std::move(memory.table)) : &create_table()) {}
+
+BlockTable& OverlayCache::create_table() {
+  BlockTable& table = shard_.add_table(std::make_unique<BlockTable>());
+  table.set_owner({publisher_.reset_record(store_.get_geometry())});
+  return table;
+}
 
 OverlayCache::~OverlayCache() { shard_.retire_table(*table_); }
 
@@ -164,6 +173,21 @@ void OverlayCache::begin_zero_record(uint64_t record_number, std::span<const Ext
   shard_.publish_memory_usage();
 }
 
+// A crash during begin_zero_record leaves clean sectors that the record replaces.
+void OverlayCache::begin_recovered_zero_record(uint64_t record_number, std::span<const Extent> extents) {
+  RangeList clean_ranges;
+  for (const Extent& extent : extents) {
+    table_->visit_blocks(extent.range, SIZE_MAX, [&](const Block& block) {
+      block.visit_runs(block.get_sectors(extent.range) & block.valid_sectors & ~block.dirty_sectors,
+                       [&](ByteRange run) { append_range(clean_ranges, run); });
+    });
+    uncommitted_zeros_.assign_range(extent.range, record_number);
+  }
+  for (const ByteRange range : clean_ranges) {
+    table_->invalidate_range(range, shard_.get_free_blocks());
+  }
+}
+
 void OverlayCache::commit_record(uint64_t record_number, std::span<const Extent> extents) {
   // The blocks become evictable, so their valid sectors no longer mask the results of earlier fills.
   mark_outdated(extents);
@@ -217,7 +241,7 @@ void OverlayCache::discard_extents(std::span<const Extent> extents) {
 void OverlayCache::discard_all() {
   ++generation_;
   shard_.get_counters().invalidated_bytes += table_->get_block_count() * kBlockSize;
-  shard_.retire_table(*std::exchange(table_, &shard_.create_table()));
+  shard_.retire_table(*std::exchange(table_, &create_table()));
   allocation_map_ = {};
   last_scan_ = {};
   std::ranges::for_each(fills_, discard_fill);

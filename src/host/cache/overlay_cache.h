@@ -7,6 +7,7 @@
 #include "host/cache/memory/block_table.h"
 #include "host/cache/memory/fill.h"
 #include "host/cache/memory/range_map.h"
+#include "host/cache/region/disk_publisher.h"
 
 namespace handoff::cache {
 
@@ -28,11 +29,13 @@ struct OverlayGaps {
 //   4. storage.
 class OverlayCache {
  public:
-  OverlayCache(CacheShard& shard, replication::VolumeStore& store);
+  // Takes the record and the table of `memory`.
+  OverlayCache(CacheShard& shard, replication::VolumeStore& store, DiskMemory& memory);
   ~OverlayCache();
 
   // discard_all invalidates the reference.
   BlockTable& get_table() { return *table_; }
+  DiskPublisher& get_publisher() { return publisher_; }
   // Changes whenever cached state turns out to be stale. A read that spans a change must be repeated.
   uint64_t get_generation() const { return generation_; }
 
@@ -46,6 +49,8 @@ class OverlayCache {
   // Must be called when a record of zero extents is appended, and when any record has committed.
   // record_number is unique for the disk.
   void begin_zero_record(uint64_t record_number, std::span<const Extent> extents);
+  // The same for a zero record of an earlier process. Dirty sectors are newer, and stay valid.
+  void begin_recovered_zero_record(uint64_t record_number, std::span<const Extent> extents);
   void commit_record(uint64_t record_number, std::span<const Extent> extents);
 
   const ExtentMap& get_allocation_map() const { return allocation_map_; }
@@ -67,6 +72,7 @@ class OverlayCache {
   };
   using FillIterator = std::list<Fill>::iterator;
 
+  BlockTable& create_table();
   FillIterator register_fill(ByteRange range);
   Task<> run_fill(FillIterator fill, ReadAccounting accounting);
   void install_fill(const Fill& fill, const replication::VolumeContents& contents, ReadAccounting accounting);
@@ -79,6 +85,7 @@ class OverlayCache {
 
   CacheShard& shard_;
   replication::VolumeStore& store_;
+  DiskPublisher publisher_;
   BlockTable* table_;
   // The value is the number of the latest record that zeroes the range.
   RangeMap<uint64_t> uncommitted_zeros_;

@@ -8,19 +8,19 @@
 #include "base/common/clock.h"
 #include "base/common/ranges.h"
 #include "base/common/sizes.h"
+#include "host/cache/region/layout.h"
 
 namespace handoff::cache {
-
-// Bit i refers to sector i of a block.
-using SectorMask = uint8_t;
 
 constexpr uint64_t count_bytes(SectorMask sectors) { return std::popcount(sectors) * kSectorSize; }
 
 // The metadata of kBlockSize bytes of cache memory. A block is in at most one list: a free list, an
-// eviction queue if it is clean, or a writeback queue if it has dirty sectors.
-struct Block : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>> {
+// eviction queue if it is clean, or a writeback queue if it has dirty sectors. It is in the cache region,
+// but the next process relies only on the BlockDescriptor.
+struct alignas(kBlockEntrySize) Block
+    : BlockDescriptor,
+      boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>> {
   std::byte* data = nullptr;
-  uint64_t offset = 0;
   // When dirty_sectors last became nonzero.
   TimePoint dirty_time{};
   // The number of the handoff attempt that sent the current contents, or 0.
@@ -33,6 +33,15 @@ struct Block : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boos
   // Saturating, and decremented by the eviction policy.
   uint8_t read_count = 0;
   bool is_in_main_queue = false;
+
+  // Keeps `data`.
+  void reset_private_state(uint8_t initial_read_count) {
+    dirty_time = {};
+    sent_attempt = writeback_count = 0;
+    valid_sectors = dirty_sectors = 0;
+    read_count = initial_read_count;
+    is_in_main_queue = false;
+  }
 
   bool is_clean() const { return dirty_sectors == 0 && writeback_count == 0; }
   std::byte* get_address(uint64_t disk_offset) const { return data + (disk_offset - offset); }
@@ -55,6 +64,8 @@ struct Block : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boos
     }
   }
 };
+
+static_assert(sizeof(Block) == kBlockEntrySize);
 
 using BlockList = boost::intrusive::list<Block>;
 

@@ -1,12 +1,9 @@
 #pragma once
 
-#include <array>
 #include <atomic>
-#include <deque>
 #include <mutex>
 
-#include "base/memory/page_region.h"
-#include "host/cache/memory/block.h"
+#include "host/cache/region/cache_region.h"
 
 namespace handoff::cache {
 
@@ -14,7 +11,8 @@ namespace handoff::cache {
 // in batches, and a full cache recycles blocks inside each shard without taking the lock.
 class BlockAllocator {
  public:
-  explicit BlockAllocator(size_t block_count);
+  // free_blocks are the unused blocks of the slabs that `region` already has.
+  BlockAllocator(CacheRegion& region, BlockList free_blocks);
 
   // Moves up to `count` blocks to `output`, leaving at least min_free_count. Returns false if it moved none.
   bool allocate_blocks(size_t count, size_t min_free_count, BlockList& output);
@@ -23,18 +21,8 @@ class BlockAllocator {
   size_t get_free_count() const { return free_count_.load(std::memory_order_relaxed); }
 
  private:
-  static constexpr size_t kSlabBlockCount = 256;
-  using Slab = std::array<Block, kSlabBlockCount>;
-
-  void add_slab();
-  void prepare_next_slab();
-
-  const size_t slab_count_;
+  CacheRegion& region_;
   std::mutex mutex_;
-  std::deque<PageRegion> regions_;
-  // Of the last region.
-  size_t used_region_size_ = 0;
-  std::deque<Slab> slabs_;
   BlockList free_blocks_;
   // Includes the blocks of slabs that are not allocated yet.
   std::atomic<size_t> free_count_;

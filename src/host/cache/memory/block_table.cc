@@ -4,6 +4,11 @@
 
 namespace handoff::cache {
 
+void BlockTable::add_recovered_blocks(std::span<const IndexEntry> entries, BlockList& clean_blocks) {
+  index_.insert(entries.begin(), entries.end());
+  policy_.insert_blocks(clean_blocks);
+}
+
 void BlockTable::read_range(ByteRange range, const ReadTarget& target, RangeList& missing) {
   uint64_t offset = range.offset;
   visit_blocks(range, SIZE_MAX, [&](Block& block) {
@@ -37,7 +42,7 @@ void BlockTable::fill_range(ByteRange range, const std::byte* data, ReadAccounti
       const std::byte* source = data != nullptr ? data + (run.offset - range.offset) : nullptr;
       copy_or_zero(block.get_address(run.offset), source, run.length);
     });
-    block.valid_sectors |= sectors;
+    publish_valid_sectors(block, block.valid_sectors | sectors);
   }
 }
 
@@ -48,7 +53,7 @@ uint64_t BlockTable::invalidate_range(ByteRange range, BlockList& free_blocks) {
     HANDOFF_CHECK((block->dirty_sectors & sectors) == 0, "invalidation of dirty sectors: offset={}",
                   block->offset);
     byte_count += count_bytes(sectors);
-    block->valid_sectors &= ~sectors;
+    publish_valid_sectors(*block, block->valid_sectors & ~sectors);
     if (block->valid_sectors == 0 && block->is_clean()) {
       policy_.remove_block(*block);
       free_block(*block, free_blocks);
@@ -102,14 +107,23 @@ Block& BlockTable::create_block(uint64_t offset, BlockList& free_blocks, uint8_t
   HANDOFF_CHECK(!free_blocks.empty(), "no block was reserved: offset={}", offset);
   Block& block = free_blocks.back();
   free_blocks.pop_back();
-  block = Block{.data = block.data, .offset = offset};
-  block.read_count = read_count;
+  // A block of a retired table still has its descriptor.
+  block.publish_state({});
+  block.offset = offset;
+  block.owner_id = owner_.id;
+  block.reset_private_state(read_count);
   policy_.classify_new_block(block);
   return block;
 }
 
+void BlockTable::publish_valid_sectors(Block& block, SectorMask sectors) const {
+  block.valid_sectors = sectors;
+  block.publish_state({sectors, block.get_state().uncommitted_sectors, owner_.is_base});
+}
+
 void BlockTable::free_block(Block& block, BlockList& free_blocks) {
   HANDOFF_CHECK(block.is_clean(), "an uncommitted block was freed: offset={}", block.offset);
+  block.publish_state({});
   index_.erase(block.offset);
   free_blocks.push_back(block);
 }

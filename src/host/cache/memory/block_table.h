@@ -8,10 +8,23 @@
 
 namespace handoff::cache {
 
+struct BlockOwner {
+  // BlockDescriptor::owner_id.
+  uint64_t id = 0;
+  bool is_base = false;
+};
+
 // The cached blocks of one address space, by offset. It does not own their memory: each method that adds or
 // removes blocks takes the free list to use.
 class BlockTable {
  public:
+  using IndexEntry = std::pair<uint64_t, Block*>;
+
+  // Applies to the blocks that are created from now on.
+  void set_owner(BlockOwner owner) { owner_ = owner; }
+  // Preconditions: the table is empty; `entries` have ascending offsets, and include clean_blocks.
+  void add_recovered_blocks(std::span<const IndexEntry> entries, BlockList& clean_blocks);
+
   size_t get_block_count() const { return index_.size(); }
   size_t get_clean_count() const { return policy_.get_block_count(); }
   size_t get_surplus_count() const { return policy_.get_surplus_count(); }
@@ -61,8 +74,10 @@ class BlockTable {
 
  private:
   Block& create_block(uint64_t offset, BlockList& free_blocks, uint8_t read_count = 0);
+  void publish_valid_sectors(Block& block, SectorMask sectors) const;
   void free_block(Block& block, BlockList& free_blocks);
 
+  BlockOwner owner_;
   absl::btree_map<uint64_t, Block*> index_;
   EvictionPolicy policy_;
 };

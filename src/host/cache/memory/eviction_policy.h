@@ -20,6 +20,8 @@ class EvictionPolicy {
   // Selects the queue of a block that has just received its offset and its read_count.
   void classify_new_block(Block& block) const;
   void insert_block(Block& block) { get_queue(block).push_back(block); }
+  // Precondition: none of them is_in_main_queue.
+  void insert_blocks(BlockList& blocks) { small_queue_.splice(small_queue_.end(), blocks); }
   void remove_block(Block& block) { get_queue(block).erase(BlockList::s_iterator_to(block)); }
   // Moves the oldest blocks of that surplus to the main queue, as far as they were read repeatedly. Returns
   // false if there was none.

@@ -30,11 +30,25 @@ BaseLayer::BaseLayer(size_t capacity_block_count) {
   }
 }
 
+void BaseLayer::add_image_addresses(const std::map<VolumeId, uint64_t>& addresses) {
+  for (const auto& [volume_id, address] : addresses) {
+    addresses_by_volume_id_.emplace(volume_id, address);
+    next_address_ = std::max(next_address_, address + kMaxDiskSize);
+  }
+}
+
+void BaseLayer::add_recovered_blocks(size_t stripe_index, std::span<const BlockTable::IndexEntry> entries,
+                                     BlockList& blocks) {
+  stripes_[stripe_index].table.add_recovered_blocks(entries, blocks);
+  update_block_count(stripes_[stripe_index]);
+}
+
 BaseLayer::Image BaseLayer::attach_image(std::shared_ptr<replication::VolumeStore> store) {
   ++attachment_count_;
   const std::lock_guard lock(addresses_mutex_);
-  const uint64_t next_address = addresses_by_volume_id_.size() * kMaxDiskSize;
-  const auto entry = addresses_by_volume_id_.emplace(store->get_geometry().volume_id, next_address).first;
+  const auto [entry, is_new] =
+      addresses_by_volume_id_.emplace(store->get_geometry().volume_id, next_address_);
+  next_address_ += is_new ? kMaxDiskSize : 0;
   return {std::move(store), entry->second};
 }
 
@@ -110,6 +124,7 @@ void BaseLayer::fill_range(const Image& image, ByteRange range, const std::byte*
     const ByteRange chunk = take_aligned_prefix(range, kChunkSize);
     Stripe& stripe = get_stripe(chunk.offset);
     const std::lock_guard lock(stripe.mutex);
+    stripe.table.set_owner({.id = image.store->get_geometry().volume_id, .is_base = true});
     stripe.table.fill_range(chunk, data, accounting, free_blocks);
     update_block_count(stripe);
     data += data != nullptr ? chunk.length : 0;

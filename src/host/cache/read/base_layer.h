@@ -23,7 +23,16 @@ class BaseLayer {
     uint64_t address = 0;
   };
 
+  // Prime, so that power-of-two strides use all stripes.
+  static constexpr size_t kStripeCount = 31;
+  static size_t get_stripe_index(uint64_t address) { return address / kChunkSize % kStripeCount; }
+
   explicit BaseLayer(size_t capacity_block_count);
+
+  // Both are for the recovery of the region, which precedes attach_image.
+  void add_image_addresses(const std::map<VolumeId, uint64_t>& addresses);
+  void add_recovered_blocks(size_t stripe_index, std::span<const BlockTable::IndexEntry> entries,
+                            BlockList& blocks);
 
   // Each disk on a base image attaches it, which raises the layer's weight in eviction.
   Image attach_image(std::shared_ptr<replication::VolumeStore> store);
@@ -51,8 +60,6 @@ class BaseLayer {
 
  private:
   static constexpr uint64_t kChunkSize = 256 * kKiB;
-  // Prime, so that power-of-two strides use all stripes.
-  static constexpr size_t kStripeCount = 31;
 
   struct Fill {
     uint64_t image_address = 0;
@@ -72,7 +79,7 @@ class BaseLayer {
 
   struct FillCompletion;
 
-  Stripe& get_stripe(uint64_t address) { return stripes_[address / kChunkSize % kStripeCount]; }
+  Stripe& get_stripe(uint64_t address) { return stripes_[get_stripe_index(address)]; }
   Stripe& select_victim_stripe();
   Task<> run_fill(CacheShard& shard, Image image, ReadAccounting accounting,
                   std::unique_ptr<FillCompletion> completion);
@@ -86,6 +93,7 @@ class BaseLayer {
   std::atomic<size_t> attachment_count_ = 0;
   std::mutex addresses_mutex_;
   std::map<VolumeId, uint64_t> addresses_by_volume_id_;
+  uint64_t next_address_ = 0;
 };
 
 }  // namespace handoff::cache

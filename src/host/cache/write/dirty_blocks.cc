@@ -19,6 +19,16 @@ DirtyBlocks::~DirtyBlocks() {
   publish_backlog();
 }
 
+void DirtyBlocks::add_recovered_blocks(std::vector<DirtyQueue> queues) {
+  queues_ = std::move(queues);
+  for (const DirtyQueue& queue : queues_) {
+    backlog_.block_count += std::ssize(queue.blocks);
+    backlog_.byte_count += static_cast<int64_t>(queue.byte_count);
+  }
+  publish_backlog();
+  shard_.publish_memory_usage();
+}
+
 QueueStatus DirtyBlocks::get_queue_status(size_t log_index) const {
   const auto& [blocks, byte_count] = queues_[log_index];
   return blocks.empty() ? QueueStatus() : QueueStatus{blocks.size(), byte_count, blocks.front().dirty_time};
@@ -30,10 +40,9 @@ Backlog DirtyBlocks::write_range(ByteRange range, const std::byte* data) {
     const ByteRange part = take_aligned_prefix(range, kBlockSize);
     Block& block =
         overlay_.get_table().pin_block(align_down(part.offset, kBlockSize), shard_.get_free_blocks());
-    std::memcpy(block.get_address(part.offset), data, part.length);
+    overlay_.get_publisher().write_sectors(block, part, data);
     data += part.length;
     block.sent_attempt = 0;
-    block.valid_sectors |= block.get_sectors(part);
     set_dirty_sectors(block, block.dirty_sectors | block.get_sectors(part));
   }
   return publish_backlog();
@@ -92,24 +101,54 @@ WritebackRecord DirtyBlocks::create_data_record(std::vector<Block*> blocks) {
   return record;
 }
 
-WritebackRecord DirtyBlocks::create_zero_record(std::vector<Extent> extents) {
+WritebackRecord DirtyBlocks::create_zero_record(std::vector<Extent> extents, ZeroHandle descriptor) {
+  DiskPublisher& publisher = overlay_.get_publisher();
+  const ByteRange range = make_range(extents.front().range.offset, extents.back().range.end());
+  // Without the range, a recovery would read older contents of the superseded sectors from storage.
+  if (publisher.has_publication_order()) {
+    publisher.publish_zero_range(*descriptor, range);
+  }
   for (const Extent& extent : extents) {
-    for (Block* block : find_dirty_blocks(extent.range)) {
-      set_dirty_sectors(*block, block->dirty_sectors & ~block->get_sectors(extent.range));
-      unpin_if_clean(*block);
+    for (Block* block : overlay_.get_table().find_blocks(extent.range)) {
+      const SectorMask kept_sectors = ~block->get_sectors(extent.range);
+      publisher.limit_uncommitted_sectors(*block, kept_sectors);
+      if ((block->dirty_sectors & ~kept_sectors) != 0) {
+        set_dirty_sectors(*block, block->dirty_sectors & kept_sectors);
+        unpin_if_clean(*block);
+      }
     }
   }
   publish_backlog();
   overlay_.begin_zero_record(++record_count_, extents);
-  return {.number = record_count_, .extents = std::move(extents)};
+  if (!publisher.has_publication_order()) {
+    publisher.publish_zero_range(*descriptor, range);
+  }
+  return {.number = record_count_, .extents = std::move(extents), .zero_range = std::move(descriptor)};
+}
+
+WritebackRecord DirtyBlocks::create_recovered_zero_record(ZeroHandle descriptor) {
+  std::vector<Extent> extents;
+  for (ByteRange range = descriptor->range; range.length > 0;) {
+    const ByteRange part = take_aligned_prefix(range, geometry_.segment_size);
+    if (geometry_.get_log_index(part.offset) == geometry_.get_log_index(descriptor->range.offset)) {
+      extents.push_back({part, ExtentKind::kZero});
+    }
+  }
+  overlay_.begin_recovered_zero_record(++record_count_, extents);
+  return {.number = record_count_, .extents = std::move(extents), .zero_range = std::move(descriptor)};
 }
 
 void DirtyBlocks::commit_record(const WritebackRecord& record) {
   overlay_.commit_record(record.number, record.extents);
+  if (record.zero_range) {
+    overlay_.get_publisher().erase_zero_range(*record.zero_range);
+  }
   for (Block* block : record.blocks) {
     HANDOFF_CHECK(block->writeback_count > 0, "a committed block was not in flight: offset={} record={}",
                   block->offset, record.number);
-    --block->writeback_count;
+    if (--block->writeback_count == 0) {
+      overlay_.get_publisher().limit_uncommitted_sectors(*block, block->dirty_sectors);
+    }
     unpin_if_clean(*block);
   }
   backlog_.block_count -= std::ssize(record.blocks);
@@ -123,7 +162,7 @@ void DirtyBlocks::set_dirty_sectors(Block& block, SectorMask sectors) {
   HANDOFF_CHECK((sectors & ~block.valid_sectors) == 0 && (sectors | block.dirty_sectors) != 0,
                 "offset={} sectors={:#x} valid_sectors={:#x} dirty_sectors={:#x}", block.offset, sectors,
                 block.valid_sectors, block.dirty_sectors);
-  Queue& queue = queues_[geometry_.get_log_index(block.offset)];
+  DirtyQueue& queue = queues_[geometry_.get_log_index(block.offset)];
   if (block.dirty_sectors == 0) {
     block.dirty_time = last_write_time_;
     queue.blocks.push_back(block);

@@ -11,6 +11,8 @@ struct WritebackRecord {
   // A copy, so that the guest may rewrite the blocks while the record is in flight.
   Buffer data;
   std::vector<Block*> blocks;
+  // Null in a data record.
+  ZeroHandle zero_range;
 };
 
 // An amount of uncommitted data. A block counts once if it is dirty, and once for each record in flight.
@@ -34,6 +36,9 @@ class DirtyBlocks {
   DirtyBlocks(CacheShard& shard, const replication::VolumeGeometry& geometry, OverlayCache& overlay);
   virtual ~DirtyBlocks();
 
+  // Precondition: nothing is dirty, and the overlay's table has the blocks.
+  void add_recovered_blocks(std::vector<DirtyQueue> queues);
+
   virtual QueueStatus get_queue_status(size_t log_index) const;
   virtual Backlog get_backlog() const { return backlog_; }
   // Every later write has a greater Block::dirty_time.
@@ -51,17 +56,15 @@ class DirtyBlocks {
 
   // The caller must append the returned record without suspending. Precondition: one log is affected.
   virtual WritebackRecord create_data_record(std::vector<Block*> blocks);
-  // Supersedes the dirty sectors in `extents`.
-  WritebackRecord create_zero_record(std::vector<Extent> extents);
+  // Returns null if none is free.
+  ZeroHandle allocate_zero_descriptor() { return overlay_.get_publisher().allocate_zero_descriptor(); }
+  // Supersedes the dirty sectors in `extents`, which are all parts of a range that are in one log.
+  WritebackRecord create_zero_record(std::vector<Extent> extents, ZeroHandle descriptor);
+  // Repeats a record of an earlier process. Precondition: no data record has been created.
+  WritebackRecord create_recovered_zero_record(ZeroHandle descriptor);
   virtual void commit_record(const WritebackRecord& record);
 
  private:
-  // The dirty blocks of one log, oldest first.
-  struct Queue {
-    BlockList blocks;
-    uint64_t byte_count = 0;
-  };
-
   // Updates the block's queue and the backlog.
   void set_dirty_sectors(Block& block, SectorMask sectors);
   void unpin_if_clean(Block& block);
@@ -71,7 +74,7 @@ class DirtyBlocks {
   CacheShard& shard_;
   replication::VolumeGeometry geometry_;
   OverlayCache& overlay_;
-  std::vector<Queue> queues_;
+  std::vector<DirtyQueue> queues_;
   Backlog backlog_;
   // The part of backlog_ that the shard has accounted for.
   Backlog published_backlog_;

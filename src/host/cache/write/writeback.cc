@@ -26,6 +26,17 @@ uint64_t get_bandwidth_limit(const BandwidthLimiter* limiter) {
 Writeback::Writeback(CacheShard& shard, replication::VolumeStore& store, DirtyBlocks& dirty_blocks)
     : shard_(shard), store_(store), dirty_blocks_(dirty_blocks), logs_(store.get_geometry().log_count) {
   shard_.add_pressure_listener(schedule_changed_);
+}
+
+void Writeback::start_writeback(std::vector<ZeroHandle> recovered_zero_ranges) {
+  // They were all in flight at once before, so they need not wait for capacity.
+  for (ZeroHandle& zero_range : recovered_zero_ranges) {
+    const size_t log_index = store_.get_geometry().get_log_index(zero_range->range.offset);
+    append_record(log_index, dirty_blocks_.create_recovered_zero_record(std::move(zero_range)),
+                  wire::TRAFFIC_CLASS_GUEST);
+  }
+  has_started_ = true;
+  progressed_.notify_all();
   for (size_t log_index = 0; log_index < logs_.size(); ++log_index) {
     scope_.spawn(run_background_writeback(log_index));
   }
@@ -278,6 +289,9 @@ Task<Result<>> Writeback::wait_for_logs(std::set<size_t> log_indexes) {
 }
 
 Task<Result<>> Writeback::flush_all(wire::TrafficClass traffic_class, BandwidthLimiter* limiter) {
+  while (!has_started_) {
+    co_await progressed_.wait();
+  }
   std::vector<Task<Result<>>> flushes;
   for (size_t log_index = 0; log_index < logs_.size(); ++log_index) {
     if (dirty_blocks_.get_queue_status(log_index).block_count > 0 || !logs_[log_index].in_flight.empty()) {
@@ -332,6 +346,17 @@ Task<Result<>> Writeback::flush_range(ByteRange range) {
   co_return co_await wait_for_logs(std::move(log_indexes));
 }
 
+// Other disks free descriptors without notifying this one.
+Task<Result<ZeroHandle>> Writeback::wait_for_zero_descriptor() {
+  while (true) {
+    if (ZeroHandle descriptor = dirty_blocks_.allocate_zero_descriptor()) {
+      co_return descriptor;
+    }
+    co_await progressed_.wait_until(get_time() + kSpaceCheckInterval);
+    CO_RETURN_IF_ERROR(status_);
+  }
+}
+
 Task<Result<>> Writeback::write_zeroes(ByteRange range, bool force_unit_access) {
   const replication::VolumeGeometry& geometry = store_.get_geometry();
   std::set<size_t> log_indexes;
@@ -345,9 +370,10 @@ Task<Result<>> Writeback::write_zeroes(ByteRange range, bool force_unit_access) 
       extents_by_log[geometry.get_log_index(part.offset)].push_back({part, ExtentKind::kZero});
     }
     for (auto& [log_index, extents] : extents_by_log) {
+      CO_ASSIGN_OR_RETURN(ZeroHandle descriptor, co_await wait_for_zero_descriptor());
       CO_RETURN_IF_ERROR(
           co_await prepare_append(log_index, {std::ssize(extents), 0}, wire::TRAFFIC_CLASS_GUEST));
-      append_record(log_index, dirty_blocks_.create_zero_record(std::move(extents)),
+      append_record(log_index, dirty_blocks_.create_zero_record(std::move(extents), std::move(descriptor)),
                     wire::TRAFFIC_CLASS_GUEST);
       log_indexes.insert(log_index);
     }

@@ -15,9 +15,13 @@ class Writeback {
   Writeback(CacheShard& shard, replication::VolumeStore& store, DirtyBlocks& dirty_blocks);
   ~Writeback();
 
+  // Must be called once. It first appends recovered_zero_ranges, which precede all dirty data.
+  void start_writeback(std::vector<ZeroHandle> recovered_zero_ranges);
+
   // Calls DirtyBlocks::write_range and schedules the writeback. Precondition: `range` is in one segment.
   Backlog write_range(ByteRange range, const std::byte* data);
-  // Commits every write that preceded the call. The records wait for `limiter`, which may be null.
+  // Waits for start_writeback, and commits every write that preceded the call. The records wait for
+  // `limiter`, which may be null.
   Task<Result<>> flush_all(wire::TrafficClass traffic_class, BandwidthLimiter* limiter = nullptr);
   Task<Result<>> flush_range(ByteRange range);
   // Fails with kNoSpace if a full server would refuse some of the dirty data.
@@ -64,6 +68,7 @@ class Writeback {
     wire::TrafficClass last_traffic_class{};
   };
 
+  Task<Result<ZeroHandle>> wait_for_zero_descriptor();
   Task<> run_background_writeback(size_t log_index);
   bool is_urgent() const;
   bool should_yield_link() const;
@@ -94,6 +99,7 @@ class Writeback {
   WritebackMeter meter_;
   Result<> status_;
   Result<> last_space_check_;
+  bool has_started_ = false;
   bool is_draining_ = false;
   bool reply_awaits_commit_ = false;
   std::shared_ptr<BandwidthLimiter> drain_limiter_;
