@@ -31,9 +31,11 @@ struct TestHost {
 class TestDisk {
  public:
   TestDisk(TestHost& host, MemoryVolume& volume, std::shared_ptr<MemoryVolumeStore> base = nullptr,
-           size_t shard_index = 0)
+           size_t shard_index = 0, DiskMemory memory = {})
       : store(volume),
-        disk(host.node.call([&] { return CachedDisk(*host.shards[shard_index], store, base); }, shard_index)),
+        disk(host.node.call(
+            [&] { return CachedDisk(*host.shards[shard_index], store, base, std::move(memory)); },
+            shard_index)),
         node_(host.node),
         shard_index_(shard_index) {}
 

@@ -1,0 +1,1 @@
+handoff_add_test_program(restart_benchmark handoff_cache_test_support handoff_production_guards)
