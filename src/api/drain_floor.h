@@ -6,13 +6,14 @@
 #include <vector>
 
 #include "base/common/clock.h"
+#include "protocol/memory.pb.h"
 
 namespace handoff::api {
 
 // A bandwidth of 0 is unlimited.
 struct DrainWork {
   struct Source {
-    // Populated RAM. A page that the guest writes again counts once.
+    // Populated RAM and its unavoidable resends.
     double memory_bytes = 0;
     double dirty_bytes = 0;
     // The mean rate at which its guests add dirty data during the drain.
@@ -31,6 +32,10 @@ struct DrainWork {
 
 // Returns the lower of two bandwidths, of which 0 is unlimited.
 double get_lower_bandwidth(double first, double second);
+
+// Returns the bytes of the later passes of a completed copy, had it had a link of link_bytes_per_second to
+// itself, but at most those that it did send. Returns 0 for an unlimited link.
+double compute_unavoidable_resent_bytes(const wire::MemoryProgress& copy, double link_bytes_per_second);
 
 // Returns the shortest time in which each source's link carries its RAM and dirty data once, the
 // destinations' links carry all RAM, and storage takes all dirty data three times. The guests' writes take

@@ -264,7 +264,7 @@ Task<Result<std::unique_ptr<HostShard>>> Host::create_shard(size_t shard_index, 
   const std::string socket_path = options_.socket_directory + "/" + get_nbd_socket_name(shard_index);
   CO_ASSIGN_OR_RETURN(auto nbd_listener, runtime.get_network().listen("unix:" + socket_path));
   auto shard = std::make_unique<HostShard>(runtime, shard_index, options_, cache_pool_, migration_limiter_,
-                                           socket_path, std::move(nbd_listener));
+                                           copy_schedulers_, socket_path, std::move(nbd_listener));
 
   shard->storage_pool.add_witnesses(directory_.list_witnesses());
   register_control_requests(shard->rpc_server, runtime);

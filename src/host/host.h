@@ -5,6 +5,7 @@
 #include "host/directory/host_directory.h"
 #include "host/directory/incarnation_history.h"
 #include "host/host_shard.h"
+#include "host/hypervisor/memory/copy_scheduler.h"
 #include "host/requests/hook_server.h"
 #include "host/requests/storage_check.h"
 #include "protocol/catalog_witness.h"
@@ -51,6 +52,7 @@ class Host {
   wire::HostStatus identity_;
   cache::CachePool cache_pool_;
   std::shared_ptr<BandwidthLimiter> migration_limiter_ = std::make_shared<BandwidthLimiter>();
+  hypervisor::CopySchedulers copy_schedulers_{options_.link_bytes_per_second};
   wire::ControllerClient controller_;
   StorageCheck storage_check_;
   IncarnationHistory incarnations_{runtimes_[0]->get_file_system(), options_};

@@ -10,14 +10,14 @@ namespace handoff::host {
 // Everything that one event loop of a host owns, in dependency order.
 struct HostShard {
   HostShard(Runtime& runtime, size_t shard_index, const HostOptions& options, cache::CachePool& cache_pool,
-            std::shared_ptr<BandwidthLimiter> migration_limiter, const std::string& socket_path,
-            std::unique_ptr<Listener> nbd_listener)
+            std::shared_ptr<BandwidthLimiter> migration_limiter, hypervisor::CopySchedulers& copy_schedulers,
+            const std::string& socket_path, std::unique_ptr<Listener> nbd_listener)
       : storage_pool(runtime, options.name, options.max_replica_wait, options.platform),
         cache_shard(cache_pool, shard_index),
         nbd_server(std::move(nbd_listener)),
         hypervisors(options.create_hypervisors(runtime, shard_index)),
-        groups({runtime, storage_pool, cache_shard, std::move(migration_limiter), nbd_server, socket_path,
-                hypervisors, *options.transfer_runner, cleanup_tasks}),
+        groups({runtime, storage_pool, cache_shard, std::move(migration_limiter), copy_schedulers, nbd_server,
+                socket_path, hypervisors, *options.transfer_runner, cleanup_tasks}),
         rpc_server(runtime) {
     storage_pool.set_link_priority(cache_shard.get_link_priority());
     storage_pool.set_zone(options.zone);

@@ -7,7 +7,7 @@ namespace {
 
 constexpr uint64_t kRunPageCount = GuestMemory::kMaxRunPageCount;
 // QEMU, too, measures its rate for this long before it can stop a guest.
-constexpr Duration kMinCopyDuration = 100ms;
+constexpr Duration kRateInterval = 100ms;
 
 Buffer encode_header(const PageRunHeader& header) {
   return Buffer::copy_from(std::as_bytes(std::span(&header, 1)));
@@ -56,14 +56,22 @@ Task<Result<>> MemorySender::send_live_passes(std::unique_ptr<Listener> listener
     CO_ASSIGN_OR_RETURN(auto stream, co_await listener->accept());
     channels_.push_back(std::move(stream));
   }
-  for (const TimePoint start_time = get_time();;) {
+  interval_start_time_ = get_time();
+  for (const TimePoint start_time = interval_start_time_;;) {
     CO_RETURN_IF_ERROR(co_await send_pass(/*is_final=*/false));
-    co_await sleep_until(start_time + kMinCopyDuration);
-    const double share =
-        static_cast<double>(get_dirty_bytes(get_write_count_())) / static_cast<double>(sent_bytes_);
-    if (share * (get_time() - start_time) <= downtime_limit_) {
+    co_await sleep_until(start_time + kRateInterval);
+    update_rate();
+    if (static_cast<double>(get_dirty_bytes(get_write_count_())) <=
+        bytes_per_second_ * to_seconds(downtime_limit_)) {
       co_return {};
     }
+  }
+}
+
+void MemorySender::update_rate() {
+  if (const TimePoint now = get_time(); now >= interval_start_time_ + kRateInterval) {
+    bytes_per_second_ = static_cast<double>(sent_bytes_ - std::exchange(interval_start_bytes_, sent_bytes_)) /
+                        to_seconds(now - std::exchange(interval_start_time_, now));
   }
 }
 
@@ -119,6 +127,7 @@ Task<Result<>> MemorySender::send_ranges(size_t channel_index, std::vector<PageR
       CO_RETURN_IF_ERROR(co_await stream.write_all(std::move(buffers)));
       sent_bytes_ += header.page_count * GuestMemory::kPageSize;
       remaining_bytes_ -= header.page_count * GuestMemory::kPageSize;
+      update_rate();
     }
   }
   if (is_final) {

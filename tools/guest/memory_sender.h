@@ -18,7 +18,8 @@ class MemorySender {
   MemorySender(const GuestMemory& memory, uint64_t boot_id, std::function<uint64_t()> get_write_count,
                std::unique_ptr<Listener> listener, size_t channel_count);
 
-  // Returns at `deadline`, or when the next pass would take at most downtime_limit at the average rate.
+  // Returns at `deadline`, or when the next pass would take at most downtime_limit at the rate of the last
+  // 100 ms.
   Task<Result<wire::MemoryCopyStatus>> wait_until_converged(Duration downtime_limit, TimePoint deadline);
   // Precondition: the guest has stopped.
   void start_final_pass() { stopped_.set_value(true); }
@@ -35,6 +36,7 @@ class MemorySender {
 
   Task<Result<>> send_live_passes(std::unique_ptr<Listener> listener, size_t channel_count);
   Task<Result<>> send_pass(bool is_final);
+  void update_rate();
   // The size of the next pass.
   uint64_t get_dirty_bytes(uint64_t write_count) const;
   std::vector<PageRange> list_dirty_ranges(uint64_t write_count) const;
@@ -50,6 +52,10 @@ class MemorySender {
   uint64_t pass_count_ = 0;
   uint64_t sent_bytes_ = 0;
   uint64_t remaining_bytes_ = 0;
+  // Of the last interval that has ended, and the start of the current one.
+  double bytes_per_second_ = 0;
+  TimePoint interval_start_time_;
+  uint64_t interval_start_bytes_ = 0;
   const Future<Result<>> converged_;
   const Future<bool> stopped_;
   const Future<Result<>> finished_;

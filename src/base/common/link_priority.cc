@@ -1,7 +1,6 @@
 #include "base/common/link_priority.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace handoff {
 
@@ -32,17 +31,6 @@ void LinkPriority::reserve_for_flush(Duration duration, TimePoint now) {
   duration = std::min<Duration>(duration, kMaxFinalPassDuration - (flush_balance_time_ - now) / 2);
   flush_balance_time_ += 2 * duration;
   flush_end_time_ = std::max(flush_end_time_.load(), now) + duration;
-}
-
-LinkPriority::Claim LinkPriority::try_claim_for_busy_guest() {
-  if (has_busy_guest_.exchange(true)) {
-    return nullptr;
-  }
-  return {this, [this, owner = shared_from_this()](void* /*self*/) { has_busy_guest_ = false; }};
-}
-
-double LinkPriority::get_copy_share(const Claim& copy) const {
-  return std::pow(0.5, copies_.count_predecessors(copy));
 }
 
 }  // namespace handoff

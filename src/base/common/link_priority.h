@@ -11,7 +11,7 @@
 namespace handoff {
 
 // Decides which of a host's bulk transfers may use its network link: final passes of memory copies and large
-// flushes, then the copy of one busy guest, then the others. Thread-safe. A shared_ptr must own it.
+// flushes, then the others. Thread-safe. A shared_ptr must own it.
 class LinkPriority : public std::enable_shared_from_this<LinkPriority> {
  public:
   // Ends on destruction, which may happen on any thread.
@@ -19,8 +19,6 @@ class LinkPriority : public std::enable_shared_from_this<LinkPriority> {
 
   // Bounds the delay that a final pass to or from a frozen host causes.
   static constexpr Duration kMaxFinalPassDuration = 100ms;
-  // Other memory copies use the link if the busy guest has sent nothing for this long.
-  static constexpr Duration kBusyGuestIdleTimeout = 5ms;
 
   Claim claim_for_final_pass(TimePoint now);
   // Returns null during another final pass.
@@ -33,18 +31,6 @@ class LinkPriority : public std::enable_shared_from_this<LinkPriority> {
   bool has_urgent_transfer(TimePoint now) const {
     return has_final_pass(now) || now < flush_end_time_.load();
   }
-
-  // Returns null while another guest has the claim.
-  Claim try_claim_for_busy_guest();
-  // Called by the holder of that claim while it has bytes to send.
-  void record_busy_guest_activity(TimePoint now) { busy_guest_deadline_ = now + kBusyGuestIdleTimeout; }
-  bool is_busy_guest_sending(TimePoint now) const { return now < busy_guest_deadline_.load(); }
-
-  // Counts a memory copy until the claim ends.
-  Claim register_copy() { return copies_.take_ticket(); }
-  // Returns the part of the queue budget that a registered copy gets: half of that of the previous one. So
-  // the queue on the link does not grow with the number of copies, and they end one after another.
-  double get_copy_share(const Claim& copy) const;
 
   // A guest may stop when it is first in the outgoing queue of its source and then in the incoming queue of
   // its destination. That order excludes a deadlock.
@@ -61,11 +47,8 @@ class LinkPriority : public std::enable_shared_from_this<LinkPriority> {
   std::atomic<TimePoint> flush_end_time_ = TimePoint::min();
   // When background traffic will have had as much time as the flushes so far.
   TimePoint flush_balance_time_ = TimePoint::min();
-  TicketQueue copies_;
   TicketQueue outgoing_switchovers_;
   TicketQueue incoming_switchovers_;
-  std::atomic<bool> has_busy_guest_ = false;
-  std::atomic<TimePoint> busy_guest_deadline_ = TimePoint::min();
 };
 
 }  // namespace handoff

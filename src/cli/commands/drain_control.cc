@@ -68,6 +68,23 @@ void add_blockers(const DrainHosts& hosts, Output& output) {
                      {{"HOST", "host"}, {"BLOCKER", "kind"}, {"NAME", "name"}, {"REASON", "reason"}});
 }
 
+// Adds the array "brownouts", unless it would be empty.
+void add_brownouts(const DrainHosts& hosts, Output& output) {
+  for (const v1::DrainHost& host : hosts) {
+    for (const v1::VmBrownout& entry : host.brownouts()) {
+      output.append_row("brownouts",
+                        Output(entry.brownout()).set_field("vm", entry.vm()).set_field("host", host.name()));
+    }
+  }
+  output.set_columns("brownouts", {{"HOST", "host"},
+                                   {"THROTTLED-VM", "vm"},
+                                   {"CPU-TIME", "cpu_throttle_ms"},
+                                   {"CPU-THROTTLE", "cpu_throttle_percentage"},
+                                   {"WRITE-TIME", "write_throttle_ms"},
+                                   {"DELAYED-WRITES", "delayed_write_count"},
+                                   {"MEAN-DELAY", "mean_write_delay_ms"}});
+}
+
 }  // namespace
 
 Parameters make_drain_parameters() {
@@ -163,6 +180,7 @@ Output make_drain_output(const v1::Drain& drain) {
                                {"THROTTLE", "throttle_percentage"},
                                {"TIME-LEFT", "estimated_remaining_ms"},
                                {"SAFE-TO-REBOOT", "is_safe_to_reboot"}});
+  add_brownouts(drain.hosts(), output);
   add_blockers(drain.hosts(), output);
   return output;
 }

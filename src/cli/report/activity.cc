@@ -1,6 +1,7 @@
 #include "cli/report/activity.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/metrics/percentile.h"
 
@@ -97,6 +98,33 @@ void add_attempt_table(std::vector<MigrationAttempt> attempts, Page& page) {
       {"VM", "From", "To", "Outcome", "Duration", "Pause", "RAM sent", "RAM dirty rate", "Throttle"}, rows);
 }
 
+double get_brownout_seconds(const MigrationAttempt& attempt) {
+  return std::max(attempt.cpu_throttle_seconds, attempt.write_throttle_seconds);
+}
+
+// Returns the throttled attempts, the longest brownout first.
+std::vector<MigrationAttempt> list_brownouts(std::vector<MigrationAttempt> attempts) {
+  std::erase_if(attempts, [](const MigrationAttempt& attempt) { return get_brownout_seconds(attempt) == 0; });
+  std::ranges::sort(attempts, std::greater(), get_brownout_seconds);
+  return attempts;
+}
+
+void add_brownout_table(const std::vector<MigrationAttempt>& attempts, Page& page) {
+  std::vector<std::vector<std::string>> rows;
+  for (const MigrationAttempt& attempt : attempts | std::views::take(kMaxListedAttemptCount)) {
+    rows.push_back({attempt.vm, attempt.outcome, format_quantity(attempt.pause_seconds, Unit::kSeconds),
+                    format_quantity(attempt.cpu_throttle_seconds, Unit::kSeconds),
+                    format_quantity(attempt.throttle_percentage, Unit::kPercent),
+                    format_quantity(attempt.write_throttle_seconds, Unit::kSeconds),
+                    format_quantity(attempt.mean_write_delay_seconds, Unit::kSeconds)});
+  }
+  page.add_table(rows.size() < attempts.size() ? fmt::format("The {} longest brownouts", rows.size())
+                                               : "Brownouts, longest first",
+                 {"VM", "Outcome", "Pause", "vCPUs throttled for", "By up to", "Writes throttled for",
+                  "Mean write delay"},
+                 rows);
+}
+
 }  // namespace
 
 void add_activity(const Activity& activity, Page& page) {
@@ -115,9 +143,14 @@ void add_activity(const Activity& activity, Page& page) {
     page.add_metric("Pause p99", format_quantity(get_percentile(pauses, 99), Unit::kSeconds));
     page.add_metric("Longest pause", format_quantity(pauses.back(), Unit::kSeconds));
   }
+  const std::vector<MigrationAttempt> brownouts = list_brownouts(activity.migrations);
+  page.add_metric(
+      "Longest brownout",
+      brownouts.empty() ? "none" : format_quantity(get_brownout_seconds(brownouts.front()), Unit::kSeconds));
   add_migration_timeline(activity, page);
   add_load_charts(activity, page);
   page.add_section("Pause distribution", activity.pause_note, draw_distribution(pauses));
+  add_brownout_table(brownouts, page);
   page.add_table("Attempts that did not complete", {"Migration", "VM", "From", "To", "Outcome", "Reason"},
                  rows);
   add_attempt_table(activity.migrations, page);

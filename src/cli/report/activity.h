@@ -20,6 +20,10 @@ struct MigrationAttempt {
   // When the attempt ended.
   double memory_dirty_bytes_per_second = 0;
   double throttle_percentage = 0;
+  // See wire::Brownout.
+  double cpu_throttle_seconds = 0;
+  double write_throttle_seconds = 0;
+  double mean_write_delay_seconds = 0;
 };
 
 // Sums over the cluster. The rates are averages since the previous sample.

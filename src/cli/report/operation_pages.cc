@@ -109,7 +109,10 @@ Result<Activity> load_activity(const client::ApiClient& client, const auto& oper
          wire::get_enum_name(status.outcome()), status.reason(), to_seconds(Duration(status.pause_ns())),
          static_cast<double>(status.memory().sent_bytes()),
          static_cast<double>(status.memory().dirty_bytes_per_second()),
-         static_cast<double>(status.memory().throttle_percentage())});
+         static_cast<double>(status.memory().throttle_percentage()),
+         to_seconds(Duration(status.brownout().cpu_throttle_ns())),
+         to_seconds(Duration(status.brownout().write_throttle_ns())),
+         to_seconds(Duration(status.brownout().mean_write_delay_ns()))});
     if (status.pause_ns() > 0) {
       activity.pauses_seconds.push_back(to_seconds(Duration(status.pause_ns())));
     }

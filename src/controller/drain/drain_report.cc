@@ -8,6 +8,11 @@ namespace handoff::controller {
 namespace {
 
 constexpr int kMaxBlockerCount = 100;
+constexpr int kMaxBrownoutCount = 100;
+
+uint64_t get_longer_throttle_ns(const wire::Brownout& brownout) {
+  return std::max(brownout.cpu_throttle_ns(), brownout.write_throttle_ns());
+}
 
 void add_counts(v1::MigrationCounts& total, const v1::MigrationCounts& counts) {
   total.set_completed(total.completed() + counts.completed());
@@ -57,6 +62,29 @@ void add_blocker(v1::DrainHost& host, const std::string& kind, const std::string
     blocker.set_kind(kind);
     blocker.set_name(name);
     blocker.set_reason(sanitize_reason(reason));
+  }
+}
+
+void add_brownout(v1::DrainHost& host, const std::string& vm_name, const wire::Brownout& attempt) {
+  auto& entries = *host.mutable_brownouts();
+  const auto existing = std::ranges::find(entries, vm_name, &v1::VmBrownout::vm);
+  v1::VmBrownout& entry = existing == entries.end() ? *entries.Add() : *existing;
+  entry.set_vm(vm_name);
+  wire::Brownout& total = *entry.mutable_brownout();
+  const uint64_t write_count = total.delayed_write_count() + attempt.delayed_write_count();
+  total.set_mean_write_delay_ns((total.mean_write_delay_ns() * total.delayed_write_count() +
+                                 attempt.mean_write_delay_ns() * attempt.delayed_write_count()) /
+                                std::max<uint64_t>(write_count, 1));
+  total.set_delayed_write_count(write_count);
+  total.set_write_throttle_ns(total.write_throttle_ns() + attempt.write_throttle_ns());
+  total.set_cpu_throttle_ns(total.cpu_throttle_ns() + attempt.cpu_throttle_ns());
+  total.set_cpu_throttle_percentage(
+      std::max(total.cpu_throttle_percentage(), attempt.cpu_throttle_percentage()));
+  std::sort(entries.pointer_begin(), entries.pointer_end(), [](const auto* first, const auto* second) {
+    return get_longer_throttle_ns(first->brownout()) > get_longer_throttle_ns(second->brownout());
+  });
+  if (entries.size() > kMaxBrownoutCount) {
+    entries.RemoveLast();
   }
 }
 
@@ -141,10 +169,11 @@ Duration compute_drain_floor(const Inventory& inventory, const Drain& drain,
   const double seconds = to_seconds(Duration(drain.record.end_time_ns() - drain.record.start_time_ns()));
   for (const auto& [name, entry] : drain.hosts) {
     const v1::DrainHost& host = entry.record.status();
-    work.sources.push_back({.memory_bytes = static_cast<double>(host.memory_bytes_at_start()),
-                            .dirty_bytes = static_cast<double>(host.dirty_bytes_at_start()),
-                            .write_bytes_per_second = seconds > 0 ? host.written_bytes() / seconds : 0,
-                            .link_bytes_per_second = static_cast<double>(host.link_bytes_per_second())});
+    work.sources.push_back(
+        {.memory_bytes = static_cast<double>(host.memory_bytes_at_start() + host.unavoidable_resent_bytes()),
+         .dirty_bytes = static_cast<double>(host.dirty_bytes_at_start()),
+         .write_bytes_per_second = seconds > 0 ? host.written_bytes() / seconds : 0,
+         .link_bytes_per_second = static_cast<double>(host.link_bytes_per_second())});
   }
   return api::compute_drain_floor(work).value_or(0s);
 }

@@ -13,6 +13,8 @@ PlacementPolicy make_placement_policy(const v1::DrainRequest& request);
 // Has no effect once `host` lists 100 blockers.
 void add_blocker(v1::DrainHost& host, const std::string& kind, const std::string& name,
                  const std::string& reason);
+// Adds one attempt to the VM's entry in host.brownouts.
+void add_brownout(v1::DrainHost& host, const std::string& vm_name, const wire::Brownout& attempt);
 // Says why `group` is still on the host, if no migration attempt explains it.
 std::string describe_blocking_group(const Group& group, const Host& host);
 

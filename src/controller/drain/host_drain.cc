@@ -20,6 +20,9 @@ constexpr Duration kBlockerTimeout = 15s;
 constexpr Duration kRestartMargin = 30s;
 constexpr Duration kMinConfirmationInterval = 5ms;
 constexpr Duration kMaxConfirmationInterval = 500ms;
+// Each such attempt takes the links of both hosts for seconds. The second covers a burst and a slow
+// destination.
+constexpr uint32_t kMaxDivergedCount = 2;
 constexpr int kMaxPauseCount = 50'000;
 // For the time left, the fixed work of a migration counts like this many bytes.
 constexpr double kMigrationOverheadBytes = 4 * kMiB;
@@ -87,6 +90,18 @@ bool HostDrain::is_movable(const Group& group) const {
          !host_->unconfirmed_group_ids.contains(group.get_id());
 }
 
+std::vector<Group*> HostDrain::list_candidates() const {
+  std::vector<Group*> groups;
+  std::vector<Group*> diverged_groups;
+  for (Group* const group : list_groups_in_drain_order(context_.inventory, *host_)) {
+    const auto attempts = attempts_.find(group->get_name());
+    (attempts != attempts_.end() && attempts->second.diverged_count > 0 ? diverged_groups : groups)
+        .push_back(group);
+  }
+  groups.insert(groups.end(), diverged_groups.begin(), diverged_groups.end());
+  return groups;
+}
+
 HostDrain::StartResult HostDrain::start_next_migration(TimePoint& wake_time) {
   const TimePoint now = get_time();
   // The destinations may share the source's outage, and return after it.
@@ -98,7 +113,7 @@ HostDrain::StartResult HostDrain::start_next_migration(TimePoint& wake_time) {
   // A placement that fails may examine every host, so its failure is reused for the VMs of the same size,
   // machine, bridges and anti-affinity groups.
   std::map<std::tuple<int64_t, std::string, std::vector<std::string> >, Error> errors_by_demand;
-  for (Group* const candidate : list_groups_in_drain_order(context_.inventory, *host_)) {
+  for (Group* const candidate : list_candidates()) {
     Group& group = *candidate;
     if (group.is_busy() || !group.record.opening_host().empty() || !is_movable(group)) {
       continue;
@@ -157,8 +172,12 @@ void HostDrain::track_migration(const v1::Migration& migration) {
   VmAttempts& attempts = attempts_[migration.vm()];
   attempts.count = migration.attempt();
   attempts.reason = migration.status().reason();
+  if (!is_pending(migration) && migration.status().memory().has_diverged()) {
+    ++attempts.diverged_count;
+  }
   // The drain does not retry a migration that the operator has cancelled.
-  attempts.is_left_behind = attempts.count >= request_.max_attempts() || migration.is_cancel_requested();
+  attempts.is_left_behind = attempts.count >= request_.max_attempts() ||
+                            attempts.diverged_count >= kMaxDivergedCount || migration.is_cancel_requested();
   if (is_pending(migration)) {
     migration_ids_.insert(MigrationId(migration.id()));
     destinations_.record_start(*context_.inventory.groups.at(GroupId(migration.status().group_id())));
@@ -190,9 +209,16 @@ void HostDrain::record_end(const v1::Migration& migration) {
     const Group& group = *context_.inventory.groups.at(GroupId(migration.status().group_id()));
     record->set_moved_memory_bytes(record->moved_memory_bytes() +
                                    std::min(sent_bytes, get_populated_memory_bytes(group)));
+    v1::DrainHost& status = *record->mutable_status();
+    status.set_unavoidable_resent_bytes(status.unavoidable_resent_bytes() +
+                                        static_cast<uint64_t>(api::compute_unavoidable_resent_bytes(
+                                            migration.status().memory(), status.link_bytes_per_second())));
     if (!has_crashed(group)) {
       record->mutable_interruption_counts()->erase(group.get_id());
     }
+  }
+  if (migration.status().has_brownout()) {
+    add_brownout(*record->mutable_status(), migration.vm(), migration.status().brownout());
   }
   if (migration.status().pause_ns() > 0 && record->pauses_ns_size() < kMaxPauseCount) {
     record->add_pauses_ns(migration.status().pause_ns());

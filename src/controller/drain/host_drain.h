@@ -41,6 +41,8 @@ class HostDrain {
  private:
   struct VmAttempts {
     uint32_t count = 0;
+    // The attempts whose guest outran the link at the highest throttle.
+    uint32_t diverged_count = 0;
     TimePoint retry_time{};
     std::optional<TimePoint> capacity_deadline;
     PlacementHints hints;
@@ -51,6 +53,8 @@ class HostDrain {
   // Whether the drain would move the VM if its host served it.
   bool needs_migration(const Group& group) const;
   bool is_movable(const Group& group) const;
+  // In drain order, except that a VM whose copy has diverged follows all others.
+  std::vector<Group*> list_candidates() const;
   Result<> start_migration(Group& group, const VmAttempts& attempts, TimePoint& wake_time);
   Task<> confirm_completion();
   // Returns whether a blocker may disappear without an operator.

@@ -273,6 +273,12 @@ void MigrationManager::finish_migration(Group& group, wire::MigrationStatus stat
   if (status.pause_ns() > 0) {
     statistics_.pauses.record(status.pause_ns());
   }
+  if (status.brownout().cpu_throttle_ns() > 0) {
+    statistics_.cpu_throttle_durations.record(status.brownout().cpu_throttle_ns());
+  }
+  if (status.brownout().write_throttle_ns() > 0) {
+    statistics_.write_throttle_durations.record(status.brownout().write_throttle_ns());
+  }
   if (is_completed) {
     statistics_.completed_durations.record(Duration(end_time_ns - migration->start_time_ns()));
   }

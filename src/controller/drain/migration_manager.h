@@ -14,6 +14,9 @@ struct MigrationStatistics {
   std::map<wire::MigrationOutcome, uint64_t> outcome_counts;
   Histogram pauses;
   Histogram completed_durations;
+  // Of the attempts that had such a throttle.
+  Histogram cpu_throttle_durations;
+  Histogram write_throttle_durations;
   // Includes the progress of active migrations.
   uint64_t memory_sent_bytes = 0;
 };

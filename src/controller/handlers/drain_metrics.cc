@@ -33,6 +33,14 @@ void add_migration_metrics(const v1::Migration& migration, MetricsSnapshot& metr
             "The rate at which its guest writes RAM.", memory.dirty_bytes_per_second());
   add_gauge("handoff_controller_migration_throttle_ratio",
             "The share of the time for which its vCPUs are stopped.", memory.throttle_percentage() / 100.0);
+  const wire::Brownout& brownout = migration.status().brownout();
+  add_gauge("handoff_controller_migration_cpu_throttle_seconds",
+            "For how long its vCPUs have been throttled.", to_seconds(Duration(brownout.cpu_throttle_ns())));
+  add_gauge("handoff_controller_migration_write_throttle_seconds",
+            "For how long its writes have been throttled.",
+            to_seconds(Duration(brownout.write_throttle_ns())));
+  add_gauge("handoff_controller_migration_write_delay_seconds", "The mean delay of its throttled writes.",
+            to_seconds(Duration(brownout.mean_write_delay_ns())));
   if (migration.has_estimated_remaining_ns()) {
     add_gauge("handoff_controller_migration_remaining_seconds",
               "Estimated time until a running migration switches over.",
@@ -45,6 +53,12 @@ void add_migration_metrics(const v1::Migration& migration, MetricsSnapshot& metr
 void add_drain_metrics(const LeadershipTerm& term, MetricsSnapshot& metrics) {
   metrics.add_counter("handoff_controller_memory_sent_bytes_total", "RAM that all migrations have sent.",
                       term.migrations.get_statistics().memory_sent_bytes);
+  metrics.add_duration_histogram("handoff_controller_cpu_brownout_seconds",
+                                 "For how long each migration that throttled its guest's vCPUs did so.",
+                                 term.migrations.get_statistics().cpu_throttle_durations);
+  metrics.add_duration_histogram("handoff_controller_write_brownout_seconds",
+                                 "For how long each migration that throttled its guest's writes did so.",
+                                 term.migrations.get_statistics().write_throttle_durations);
   for (const auto& [drain_id, drain] : term.inventory.drains) {
     if (drain->is_active()) {
       const v1::Drain summary = term.drains.describe_drain(*drain);

@@ -11,6 +11,10 @@
 #include "host/nbd/server.h"
 #include "replication/storage_pool.h"
 
+namespace handoff::hypervisor {
+struct CopySchedulers;
+}  // namespace handoff::hypervisor
+
 namespace handoff::attachment {
 
 using Hypervisors = std::map<wire::VmSpec::DriverCase, std::unique_ptr<hypervisor::Hypervisor>>;
@@ -22,6 +26,7 @@ struct Environment {
   cache::CacheShard& cache_shard;
   // Of the whole host: the RAM, warm blocks and writeback of all its migrations.
   std::shared_ptr<BandwidthLimiter> migration_limiter;
+  hypervisor::CopySchedulers& copy_schedulers;
   nbd::Server& nbd_server;
   std::string socket_path;
   const Hypervisors& hypervisors;

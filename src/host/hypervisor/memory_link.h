@@ -15,7 +15,8 @@ inline constexpr uint64_t kMemoryBytesPerChannel = 256 * kMiB;
 
 enum class MemoryPriority : uint8_t {
   kNormal,
-  // The guest dirties memory too fast for its share of the link. Such VMs take the link one at a time.
+  // The guest dirties memory too fast for a share of the link. Such VMs take the links of both hosts one at a
+  // time.
   kBusyGuest,
   // The guest is stopped. The bytes wait for nothing, and background traffic of both hosts waits for them.
   kFinalPass,
@@ -28,6 +29,8 @@ struct MemoryLinkStatistics {
   Duration send_duration{};
   // The total time in which bytes waited for admission or for traffic of a higher priority.
   Duration held_duration{};
+  // The part of send_duration in which another copy used the link of either host.
+  Duration shared_duration{};
 };
 
 // Carries the memory channels of one outgoing VM, in one direction, to the hypervisor of its incoming VM.

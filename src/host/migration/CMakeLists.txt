@@ -1,1 +1,1 @@
-handoff_add_library(handoff_migration handoff_attachment handoff_flow)
+handoff_add_library(handoff_migration handoff_attachment handoff_flow handoff_memory_convergence)

@@ -102,6 +102,13 @@ Task<Result<bool>> DestinationClient::reserve_switchover(bool is_needed) {
   co_return response.is_granted();
 }
 
+Task<Result<wire::ScheduleCopyResponse>> DestinationClient::schedule_copy(wire::CopyDemand demand) {
+  wire::ScheduleCopyRequest request;
+  *request.mutable_id() = id_;
+  *request.mutable_demand() = std::move(demand);
+  return call_destination(wire::kScheduleCopy, std::move(request), kRequestTimeout);
+}
+
 Task<Result<CommitResponse>> DestinationClient::commit_handoff(wire::CommitRequest request) {
   *request.mutable_id() = id_;
   *request.mutable_acquire()->mutable_id() = id_;

@@ -34,6 +34,7 @@ class DestinationClient {
   Task<Result<>> admit_handoff();
   // Returns whether the destination has granted the reservation.
   Task<Result<bool>> reserve_switchover(bool is_needed);
+  Task<Result<wire::ScheduleCopyResponse>> schedule_copy(wire::CopyDemand demand);
   Task<Result<CommitResponse>> commit_handoff(wire::CommitRequest request);
   // Returns whether the destination has promised never to resume.
   Task<Result<bool>> revoke_commit();

@@ -42,6 +42,7 @@ Task<Result<>> IncomingMigration::run() {
   Result<> result = co_await decision_.wait();
   steps_.cancel_all();
   switchover_ticket_.reset();
+  copy_ticket_.reset();
   const TimePoint load_end_time = get_time();
   if (result && !recorded_.is_ready()) {
     steps_.spawn([this]() -> Task<> {
@@ -139,6 +140,27 @@ bool IncomingMigration::reserve_switchover(bool is_needed) {
     switchover_ticket_ = queue.take_ticket();
   }
   return queue.count_predecessors(switchover_ticket_) == 0;
+}
+
+// A waiting copy ranks as if it had just started, so that of a busy guest displaces those of quiet guests.
+// Otherwise it would need an instant at which the links of both hosts are free.
+wire::ScheduleCopyResponse IncomingMigration::schedule_copy(wire::CopyDemand demand) {
+  hypervisor::CopyScheduler& scheduler = attachment_.get_environment().copy_schedulers.incoming;
+  const bool is_waiting = demand.stage() == wire::COPY_STAGE_WAITING;
+  if (is_waiting || !copy_ticket_) {
+    copy_ticket_ = scheduler.take_ticket();
+  }
+  if (is_waiting) {
+    demand.set_stage(wire::COPY_STAGE_FIRST_PASS);
+  }
+  const auto decision = scheduler.update_copy(copy_ticket_, demand, get_time());
+  if ((is_waiting && !decision.may_send) || decision_.is_ready()) {
+    copy_ticket_.reset();
+  }
+  wire::ScheduleCopyResponse response;
+  response.set_may_send(decision.may_send);
+  response.set_is_shared(decision.is_shared);
+  return response;
 }
 
 Future<Result<>> IncomingMigration::request_acquire(wire::AcquireRequest request) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "host/attachment/attachment.h"
+#include "host/hypervisor/memory/copy_scheduler.h"
 #include "host/migration/memory_receiver.h"
 
 namespace handoff::migration {
@@ -32,6 +33,7 @@ class IncomingMigration {
                                                const Buffer& payload);
   // Returns whether the reservation is granted.
   bool reserve_switchover(bool is_needed);
+  wire::ScheduleCopyResponse schedule_copy(wire::CopyDemand demand);
   MemoryReceiver& get_memory_receiver() { return memory_receiver_; }
   // The next three are for an external migration, which alone has an ExternalStart.
   const std::optional<hypervisor::ExternalStart>& get_external_start() const { return external_start_; }
@@ -77,6 +79,7 @@ class IncomingMigration {
   // Set when this destination aborts, before it destroys the VM.
   std::optional<std::string> failure_;
   TicketQueue::Ticket switchover_ticket_;
+  hypervisor::CopyScheduler::Ticket copy_ticket_;
   MemoryReceiver memory_receiver_{get_memory_environment(attachment_.get_environment())};
   Future<Result<wire::PrepareResponse>> prepared_;
   std::optional<hypervisor::ExternalStart> external_start_;

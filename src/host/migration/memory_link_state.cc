@@ -1,10 +1,10 @@
 #include "host/migration/memory_link_state.h"
 
+#include <cmath>
+
 namespace handoff::migration {
 
-using hypervisor::MemoryPriority;
-
-void MemoryLinkState::set_priority(MemoryPriority priority, TimePoint now) {
+void MemoryLinkState::set_priority(hypervisor::MemoryPriority priority, TimePoint now) {
   const std::lock_guard lock(mutex_);
   if (priority != priority_ && !is_final_pass()) {
     priority_ = priority;
@@ -12,6 +12,12 @@ void MemoryLinkState::set_priority(MemoryPriority priority, TimePoint now) {
     claim_ = is_final_pass() && channel_count_ > 0 && !error_ ? link_priority_->claim_for_final_pass(now)
                                                               : nullptr;
   }
+}
+
+void MemoryLinkState::set_access(LinkAccess access, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  advance_time(now);
+  access_ = access;
 }
 
 void MemoryLinkState::set_switchover_offset(uint64_t sent_bytes) {
@@ -33,6 +39,11 @@ bool MemoryLinkState::needs_reservation(TimePoint now) const {
 void MemoryLinkState::set_reserved(bool is_reserved) {
   const std::lock_guard lock(mutex_);
   is_reserved_ = is_reserved;
+}
+
+bool MemoryLinkState::has_reservation() const {
+  const std::lock_guard lock(mutex_);
+  return is_reserved_ && has_reached_offset();
 }
 
 void MemoryLinkState::request_switchover(TimePoint now) {
@@ -61,9 +72,11 @@ bool MemoryLinkState::update_switchover_claim(TimePoint now) {
 void MemoryLinkState::set_paused(bool is_paused) {
   const std::lock_guard lock(mutex_);
   is_paused_ = is_paused;
-  if (is_paused && !is_final_pass()) {
-    claim_.reset();
-  }
+}
+
+bool MemoryLinkState::is_paused() const {
+  const std::lock_guard lock(mutex_);
+  return is_paused_;
 }
 
 void MemoryLinkState::set_byte_limit(uint64_t byte_count) {
@@ -73,13 +86,8 @@ void MemoryLinkState::set_byte_limit(uint64_t byte_count) {
 
 bool MemoryLinkState::should_hold_chunk(TimePoint now) {
   const std::lock_guard lock(mutex_);
-  const bool is_busy_guest = priority_ == MemoryPriority::kBusyGuest;
-  if (is_busy_guest && !claim_ && !is_blocked() && !error_) {
-    claim_ = link_priority_->try_claim_for_busy_guest();
-  }
   advance_time(now);
-  const bool is_link_taken = link_priority_->has_urgent_transfer(now) ||
-                             (is_busy_guest ? !claim_ : link_priority_->is_busy_guest_sending(now));
+  const bool is_link_taken = link_priority_->has_urgent_transfer(now) || !access_.may_send;
   is_held_ = !is_final_pass() && (is_blocked() || (!update_switchover_claim(now) && is_link_taken));
   if (is_held_) {
     progress_time_ = update_time_;
@@ -100,14 +108,12 @@ bool MemoryLinkState::report_external_copy(uint64_t sent_bytes, TimePoint now) {
 
 void MemoryLinkState::add_channel() {
   const std::lock_guard lock(mutex_);
-  if (++channel_count_ == 1) {
-    registration_ = link_priority_->register_copy();
-  }
+  ++channel_count_;
 }
 
 double MemoryLinkState::get_channel_share() const {
   const std::lock_guard lock(mutex_);
-  return (claim_ || switchover_claim_ ? 1 : link_priority_->get_copy_share(registration_)) /
+  return (claim_ || switchover_claim_ ? 1 : std::pow(0.5, access_.predecessor_count)) /
          static_cast<double>(channel_count_);
 }
 
@@ -115,7 +121,6 @@ void MemoryLinkState::remove_channel() {
   const std::lock_guard lock(mutex_);
   if (--channel_count_ == 0) {
     have_channels_ended_ = true;
-    registration_.reset();
     switchover_claim_.reset();
     claim_.reset();
   }
@@ -158,7 +163,6 @@ hypervisor::MemoryLinkStatistics MemoryLinkState::get_statistics(TimePoint now) 
 void MemoryLinkState::set_error(const Error& error) {
   const std::lock_guard lock(mutex_);
   error_ = error_.value_or(error);
-  registration_.reset();
   switchover_claim_.reset();
   claim_.reset();
 }
@@ -176,9 +180,7 @@ void MemoryLinkState::advance_time(TimePoint now) {
     statistics_.held_duration += elapsed;
   } else if (pending_bytes_ > 0) {
     statistics_.send_duration += elapsed;
-    if (claim_ && !is_final_pass()) {
-      link_priority_->record_busy_guest_activity(now);
-    }
+    statistics_.shared_duration += access_.is_shared ? elapsed : 0s;
   }
 }
 

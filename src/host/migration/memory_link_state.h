@@ -8,6 +8,14 @@
 
 namespace handoff::migration {
 
+// What the CopySchedulers of both hosts allow a copy.
+struct LinkAccess {
+  bool may_send = true;
+  bool is_shared = false;
+  // The copies that precede it on the source.
+  size_t predecessor_count = 0;
+};
+
 // What the channels of one MemorySender share with each other and with its shard. Thread-safe.
 class MemoryLinkState {
  public:
@@ -16,15 +24,19 @@ class MemoryLinkState {
 
   // kFinalPass is permanent.
   void set_priority(hypervisor::MemoryPriority priority, TimePoint now);
+  bool is_exclusive() const { return priority_ == hypervisor::MemoryPriority::kBusyGuest; }
+  void set_access(LinkAccess access, TimePoint now);
   void set_switchover_offset(uint64_t sent_bytes);
   bool needs_reservation(TimePoint now) const;
   void set_reserved(bool is_reserved);
+  bool has_reservation() const;
   void request_switchover(TimePoint now);
   bool can_switch_over(TimePoint now);
   bool is_final_pass() const { return priority_ == hypervisor::MemoryPriority::kFinalPass; }
   void set_read_ahead(bool is_enabled) { should_read_ahead_ = is_enabled; }
   bool should_read_ahead() const { return should_read_ahead_; }
   void set_paused(bool is_paused);
+  bool is_paused() const;
   void set_byte_limit(uint64_t byte_count);
   // Called by a channel that has a chunk. Returns true if the chunk must wait for admission or other traffic.
   bool should_hold_chunk(TimePoint now);
@@ -32,7 +44,8 @@ class MemoryLinkState {
   bool report_external_copy(uint64_t sent_bytes, TimePoint now);
 
   void add_channel();
-  // For a channel's flow::Window.
+  // For a channel's flow::Window. A copy gets half of the queue budget of its predecessor, so the queue on
+  // the link does not grow with the number of copies.
   double get_channel_share() const;
   // The end of the last channel ends the claims.
   void remove_channel();
@@ -62,9 +75,9 @@ class MemoryLinkState {
   std::atomic<hypervisor::MemoryPriority> priority_ = hypervisor::MemoryPriority::kNormal;
   std::atomic<bool> should_read_ahead_ = false;
   mutable std::mutex mutex_;
-  // For the final pass or for a busy guest, according to priority_.
+  // For the final pass.
   LinkPriority::Claim claim_;
-  LinkPriority::Claim registration_;
+  LinkAccess access_;
   uint64_t switchover_offset_ = UINT64_MAX;
   bool is_reserved_ = true;
   TimePoint stop_time_;

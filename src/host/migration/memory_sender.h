@@ -47,6 +47,7 @@ class MemorySender final : public hypervisor::MemoryLink {
   // copy needs none. reserve_destination sends ReserveSwitchoverRequest.is_needed, and returns is_granted.
   Task<> maintain_reservation(std::function<Task<Result<bool>>(bool)> reserve_destination);
 
+  MemoryLinkState& get_state() { return *state_; }
   // While paused, only a final pass is sent.
   void set_paused(bool is_paused) { state_->set_paused(is_paused); }
   // The link is also paused while it has sent at least byte_count bytes.

@@ -5,6 +5,7 @@
 #include "base/common/units.h"
 #include "base/io/combinators.h"
 #include "base/io/race.h"
+#include "host/cache/write/writeback_meter.h"
 #include "protocol/enum_names.h"
 
 namespace handoff::migration {
@@ -26,6 +27,10 @@ constexpr Duration kMinFreezeDuration = 5ms;
 constexpr int kAnswerMarginDivisor = 10;
 // The estimate of a smaller guest's populated RAM may consist mostly of its hypervisor's own memory.
 constexpr uint64_t kMinOverlappedMemorySize = 512 * kMiB;
+// A VM that waits for the link converges its disks this long before its turn, plus the time for its backlog.
+constexpr Duration kConvergenceLeadTime = 500ms;
+constexpr Duration kDeferralPollInterval = 5ms;
+constexpr const char* kLinkWaitReason = "waiting for the memory copies of other VMs";
 
 }  // namespace
 
@@ -61,6 +66,9 @@ OutgoingMigration::OutgoingMigration(Runtime& runtime, attachment::Attachment& a
   status_.set_group_id(request_.layout().group_id());
   status_.set_dirty_bytes_at_start(attachment.get_disks().get_writeback_status().dirty_bytes);
   status_.mutable_phase_durations_ns()->Resize(wire::MigrationPhase_ARRAYSIZE, 0);
+  for (const auto& disk : attachment.get_disks().get_caches()) {
+    initial_throttle_totals_.push_back(disk->get_writeback_status().throttle_totals);
+  }
   if (request_.options().is_external()) {
     external_copy_allowed_.emplace();
   }
@@ -72,7 +80,9 @@ Task<wire::MigrationOutcome> OutgoingMigration::run() {
   Decision decision = co_await decision_.wait();
   // An abort makes the driver forget it.
   add_memory_progress(status_);
+  add_brownout(status_);
   steps_.cancel_all();
+  copy_coordinator_.reset();
   admission_.get_queue_estimator().stop_sampling();
 
   if (decision.outcome == wire::MIGRATION_OUTCOME_COMPLETED) {
@@ -123,6 +133,9 @@ void OutgoingMigration::cancel(std::string reason) {
 wire::MigrationStatus OutgoingMigration::get_status() const {
   wire::MigrationStatus status = status_;
   add_memory_progress(status);
+  if (!decision_.is_ready()) {
+    add_brownout(status);
+  }
   const cache::WritebackStatus writeback = attachment_.get_disks().get_writeback_status();
   status.set_dirty_bytes(writeback.dirty_bytes);
   status.set_dirty_bytes_per_second(static_cast<uint64_t>(writeback.dirty_bytes_per_second));
@@ -137,6 +150,27 @@ void OutgoingMigration::add_memory_progress(wire::MigrationStatus& status) const
   const hypervisor::VirtualMachine* const vm = attachment_.get_vm();
   if (!status.has_memory() && vm != nullptr && vm->get_memory_channel_count() > 0) {
     *status.mutable_memory() = vm->get_memory_progress();
+  }
+}
+
+void OutgoingMigration::add_brownout(wire::MigrationStatus& status) const {
+  wire::Brownout brownout;
+  brownout.set_cpu_throttle_ns(status.memory().throttle_duration_ns());
+  brownout.set_cpu_throttle_percentage(status.memory().throttle_percentage());
+  Duration total_delay{};
+  for (size_t index = 0; const auto& disk : attachment_.get_disks().get_caches()) {
+    const cache::ThrottleTotals totals = disk->get_writeback_status().throttle_totals;
+    const cache::ThrottleTotals& initial = initial_throttle_totals_.at(index++);
+    brownout.set_write_throttle_ns(
+        std::max<uint64_t>(brownout.write_throttle_ns(), (totals.duration - initial.duration).count()));
+    brownout.set_delayed_write_count(brownout.delayed_write_count() + totals.write_count -
+                                     initial.write_count);
+    total_delay += totals.total_delay - initial.total_delay;
+  }
+  brownout.set_mean_write_delay_ns(total_delay.count() /
+                                   std::max<uint64_t>(brownout.delayed_write_count(), 1));
+  if (brownout.ByteSizeLong() > 0) {
+    *status.mutable_brownout() = std::move(brownout);
   }
 }
 
@@ -211,10 +245,14 @@ Task<Result<>> OutgoingMigration::converge_disks_and_memory() {
   }
   status_.set_reason("waiting for the writeback of other VMs");
   co_await wait_for_writeback_slot_();
-  for (const auto& disk : attachment_.get_disks().get_caches()) {
-    disk->start_convergence(limiter_);
+  CO_RETURN_IF_ERROR(co_await converge_disks());
+  if (vm != nullptr && memory_sender_->get_channel_count() + (external_copy_allowed_ ? 1 : 0) > 0) {
+    const attachment::Environment& environment = attachment_.get_environment();
+    hypervisor::CopyScheduler& scheduler = environment.copy_schedulers.outgoing;
+    scheduler.set_bandwidth_limit(environment.migration_limiter->get_bytes_per_second());
+    copy_coordinator_.emplace(scheduler, *vm, memory_sender_->get_state(), destination_);
+    CO_RETURN_IF_ERROR(co_await defer_convergence());
   }
-  CO_RETURN_IF_ERROR(co_await admission_.wait_until_converged());
   if (vm != nullptr) {
     status_.set_reason("copying guest memory");
     co_await memory_copied.wait();
@@ -226,6 +264,32 @@ Task<Result<>> OutgoingMigration::converge_disks_and_memory() {
   }
   status_.set_reason("warming the destination's cache");
   co_await cache_sender_.wait_until_warm(Duration(options.converge_timeout_ns()));
+  co_return {};
+}
+
+Task<Result<>> OutgoingMigration::converge_disks() {
+  for (const auto& disk : attachment_.get_disks().get_caches()) {
+    disk->start_convergence(limiter_);
+  }
+  return admission_.wait_until_converged();
+}
+
+// Lifts the write throttle while the copies of other VMs have the link. libvirt does not wait for its turn.
+Task<Result<>> OutgoingMigration::defer_convergence() {
+  const auto get_lead_time = [this] {
+    const cache::WritebackStatus status = attachment_.get_disks().get_writeback_status();
+    // A throttled guest takes up to half of the writeback rate.
+    const double rate = status.writeback_bytes_per_second / 2;
+    return kConvergenceLeadTime + (rate > 0 ? cache::compute_duration(status.dirty_bytes, rate) : 0s);
+  };
+  while (!external_copy_allowed_ && copy_coordinator_->estimate_wait() > 2 * get_lead_time()) {
+    status_.set_reason(kLinkWaitReason);
+    std::ranges::for_each(attachment_.get_disks().get_caches(), &cache::CachedDisk::stop_convergence);
+    do {
+      co_await sleep_for(kDeferralPollInterval);
+    } while (copy_coordinator_->estimate_wait() > get_lead_time());
+    CO_RETURN_IF_ERROR(co_await converge_disks());
+  }
   co_return {};
 }
 
@@ -270,15 +334,22 @@ Task<Result<std::string>> OutgoingMigration::pause_guest() {
     guest_stopped_.set_value(get_time());
     co_return "";
   }
-  status_.set_reason("waiting for the hypervisor to copy memory and stop the guest");
   if (is_guard_enabled("admission_until_stop")) {
     spawn_step(maintain_admission_until_stop());
   }
+  TaskScope scope;
+  if (copy_coordinator_) {
+    if (!external_copy_allowed_) {
+      status_.set_reason(kLinkWaitReason);
+      co_await copy_coordinator_->wait_for_start();
+    }
+    scope.spawn(copy_coordinator_->control_copy());
+  }
+  status_.set_reason("waiting for the hypervisor to copy memory and stop the guest");
   steps_.spawn(release_replies_while_frozen());
   spawn_step(admit_external_copy());
   reservation_task_.spawn(memory_sender_->maintain_reservation(
       std::bind_front(&DestinationClient::reserve_switchover, &destination_)));
-  TaskScope scope;
   if (attachment_.get_vm()->can_repeat_requests()) {
     scope.spawn([this]() -> Task<> {
       const TimePoint stop_time = co_await guest_stopped_.wait();

@@ -3,6 +3,7 @@
 #include "host/attachment/attachment.h"
 #include "host/migration/admission.h"
 #include "host/migration/cache_sender.h"
+#include "host/migration/copy_coordinator.h"
 
 namespace handoff::migration {
 
@@ -36,10 +37,13 @@ class OutgoingMigration {
   };
 
   void add_memory_progress(wire::MigrationStatus& status) const;
+  void add_brownout(wire::MigrationStatus& status) const;
   void spawn_step(Task<Result<>> step, Future<bool> succeeded = {});
   Task<Result<>> run_until_commit();
   Task<Result<>> prepare_destination();
   Task<Result<>> converge_disks_and_memory();
+  Task<Result<>> converge_disks();
+  Task<Result<>> defer_convergence();
   Task<> warm_cache_during_copy(uint64_t max_memory_bytes);
   Task<Result<>> maintain_admission_until_stop();
   Task<Result<>> admit_external_copy();
@@ -83,6 +87,10 @@ class OutgoingMigration {
   std::shared_ptr<BandwidthLimiter> limiter_;
   DestinationClient destination_;
   std::shared_ptr<MemorySender> memory_sender_;
+  // Present from the first convergence of the disks until the decision, if the guest has memory to send.
+  std::optional<CopyCoordinator> copy_coordinator_;
+  // By disk index, from before this migration.
+  std::vector<cache::ThrottleTotals> initial_throttle_totals_;
   CacheSender cache_sender_;
   Admission admission_;
   // Everything that runs before the decision.

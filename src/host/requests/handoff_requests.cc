@@ -130,6 +130,12 @@ Task<Result<Reply<wire::ReserveSwitchoverResponse>>> reserve_switchover(
   co_return reply;
 }
 
+Task<Result<Reply<wire::ScheduleCopyResponse>>> schedule_copy(GroupTable& table,
+                                                              Call<wire::ScheduleCopyRequest> call) {
+  CO_ASSIGN_OR_RETURN(IncomingMigration * incoming, find_incoming(table, call.message.id()));
+  co_return Reply<wire::ScheduleCopyResponse>{incoming->schedule_copy(call.message.demand())};
+}
+
 Task<Result<Reply<wire::Empty>>> acquire_handoff(GroupTable& table, Call<wire::AcquireRequest> call) {
   CO_ASSIGN_OR_RETURN(IncomingMigration * incoming, find_incoming(table, call.message.id()));
   CO_RETURN_IF_ERROR(co_await incoming->request_acquire(std::move(call.message)).wait());
@@ -224,6 +230,7 @@ void register_handoff_requests(rpc::Server& server, GroupTable& table,
       [](Call<wire::Empty> /*call*/) -> Task<Result<Reply<wire::Empty>>> { co_return Reply<wire::Empty>{}; });
   server.register_handler(wire::kAdmitHandoff, std::bind_front(admit_handoff, std::ref(table)));
   server.register_handler(wire::kReserveSwitchover, std::bind_front(reserve_switchover, std::ref(table)));
+  server.register_handler(wire::kScheduleCopy, std::bind_front(schedule_copy, std::ref(table)));
   server.register_handler(wire::kAcquireHandoff, std::bind_front(acquire_handoff, std::ref(table)));
   server.register_handler(wire::kCommitHandoff, std::bind_front(commit_handoff, std::ref(table)));
   server.register_handler(wire::kRevokeCommit, std::bind_front(revoke_commit, std::ref(table)));

@@ -31,6 +31,8 @@ inline constexpr rpc::Method<HandoffId, CheckNetworkResponse> kCheckNetwork{
 inline constexpr rpc::Method<HandoffId, Empty> kAdmitHandoff{311, "AdmitHandoff", {Role::kHost}};
 inline constexpr rpc::Method<ReserveSwitchoverRequest, ReserveSwitchoverResponse> kReserveSwitchover{
     310, "ReserveSwitchover", {Role::kHost}};
+inline constexpr rpc::Method<ScheduleCopyRequest, ScheduleCopyResponse> kScheduleCopy{
+    312, "ScheduleCopy", {Role::kHost}};
 
 // Selects the shard that serves a group on every host. The multiplication spreads IDs of any stride.
 constexpr uint64_t get_group_shard_key(GroupId group_id) { return group_id * 0x9e3779b97f4a7c15 >> 32; }

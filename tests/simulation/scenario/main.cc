@@ -24,6 +24,7 @@ int main(int argc, char** argv) {
   app.add_option("--link-bandwidth", hardware.link_bytes_per_second, "Bytes per second of each link")
       ->transform(size_parser)
       ->check(CLI::PositiveNumber);
+  app.add_flag("--known-link-speed", hardware.is_link_speed_known, "Tell the hosts their link_bandwidth");
   app.add_flag("--json", prints_json, "Print the whole result");
   app.add_flag("--verbose", is_verbose, "Print the logs of all nodes");
   CLI11_PARSE(app, argc, argv);

@@ -124,14 +124,15 @@ void ScenarioFleet::add_host(const bench::Fleet& fleet, const std::string& name,
     return hypervisors;
   };
   const size_t shard_count = role.get_number("shards", 2);
-  const SimulatedHost& host =
-      hosts.emplace_back(simulation, shard_count,
-                         host::HostOptions{.name = name,
-                                           .controller_addresses = controllers.get_addresses(),
-                                           .cache = make_cache_options(role),
-                                           .max_vm_count = role.get_number("max-vms", 0),
-                                           .create_hypervisors = create_hypervisors},
-                         hardware.link_bytes_per_second, emulate_link(fleet.host_link_bandwidth));
+  const SimulatedHost& host = hosts.emplace_back(
+      simulation, shard_count,
+      host::HostOptions{.name = name,
+                        .controller_addresses = controllers.get_addresses(),
+                        .cache = make_cache_options(role),
+                        .link_bytes_per_second = hardware.is_link_speed_known ? fleet.host_link_bandwidth : 0,
+                        .max_vm_count = role.get_number("max-vms", 0),
+                        .create_hypervisors = create_hypervisors},
+      hardware.link_bytes_per_second, emulate_link(fleet.host_link_bandwidth));
   for (size_t index = 0; index < shard_count; ++index) {
     const auto serve_guests = [this, name, index](Runtime& runtime) -> Task<> {
       guest::GuestService service({runtime, name, &history});

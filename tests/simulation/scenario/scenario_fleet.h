@@ -12,6 +12,8 @@ namespace handoff::sim {
 struct Hardware {
   uint64_t device_bytes_per_second = 200 * kMiB;
   uint64_t link_bytes_per_second = 1250'000'000;
+  // The hosts have the scenario's link_bandwidth as their --link-speed.
+  bool is_link_speed_known = false;
 };
 
 // The [fleet] of a scenario in one simulation, with the production stand-in guests.

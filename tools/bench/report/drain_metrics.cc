@@ -1,3 +1,4 @@
+#include <cmath>
 #include <numeric>
 
 #include "api/drain_floor.h"
@@ -9,6 +10,20 @@ namespace handoff::bench {
 namespace {
 
 using RequiredWrites = std::map<std::string, checker::RequiredWrites>;
+
+double sum_unavoidable_resent_bytes(const RunRecord& record, const v1::Drain& drain,
+                                    const std::string& host_name, double link_bytes_per_second) {
+  double byte_count = 0;
+  for (const auto& [id, migration] : record.migrations()) {
+    if (migration.drain_id() == drain.id() && migration.source_host() == host_name &&
+        migration.status().outcome() == wire::MIGRATION_OUTCOME_COMPLETED) {
+      // Rounding makes the sum independent of the map's order.
+      byte_count += std::floor(
+          api::compute_unavoidable_resent_bytes(migration.status().memory(), link_bytes_per_second));
+    }
+  }
+  return byte_count;
+}
 
 // `writes` covers period_seconds, which include `waves`. Returns nullopt without any cap.
 std::optional<Duration> compute_floor(const RunData& run_data, const std::vector<const Wave*>& waves,
@@ -28,12 +43,16 @@ std::optional<Duration> compute_floor(const RunData& run_data, const std::vector
           index < drain.hosts_size() ? drain.hosts(index) : v1::DrainHost::default_instance();
       const uint64_t dirty_bytes = wave->host_dirty_bytes(index);
       const checker::RequiredWrites host_writes = std::exchange(writes[host.name()], {});
-      work.sources.push_back({.memory_bytes = static_cast<double>(host.memory_bytes_at_start()),
-                              .dirty_bytes = static_cast<double>(dirty_bytes),
-                              .write_bytes_per_second = to_rate(
-                                  host_writes.bytes - std::min(dirty_bytes, host_writes.replacing_bytes)),
-                              .link_bytes_per_second = api::get_lower_bandwidth(
-                                  fleet.host_link_bandwidth, host.link_bytes_per_second())});
+      const double link_bytes_per_second =
+          api::get_lower_bandwidth(fleet.host_link_bandwidth, host.link_bytes_per_second());
+      const double resent_bytes =
+          sum_unavoidable_resent_bytes(run_data.record, drain, host.name(), link_bytes_per_second);
+      work.sources.push_back(
+          {.memory_bytes = static_cast<double>(host.memory_bytes_at_start()) + resent_bytes,
+           .dirty_bytes = static_cast<double>(dirty_bytes),
+           .write_bytes_per_second =
+               to_rate(host_writes.bytes - std::min(dirty_bytes, host_writes.replacing_bytes)),
+           .link_bytes_per_second = link_bytes_per_second});
     }
   }
   for (const auto& [host_name, host_writes] : writes) {

@@ -66,6 +66,7 @@ Json describe_migration(const RunRecord& record, const v1::Migration& migration)
           {"memory_sent_bytes", status.memory().sent_bytes()},
           {"memory_dirty_bytes_per_second", status.memory().dirty_bytes_per_second()},
           {"throttle_percentage", status.memory().throttle_percentage()},
+          {"brownout", client::encode_message(status.brownout())},
           {"host_pause_ms", format_ms(Duration(status.pause_ns()))},
           {"phase_ms", std::move(phases)},
           {"pause_breakdown_ms", std::move(pause_parts)}};
@@ -95,6 +96,10 @@ void add_migration_metrics(const RunRecord& record, Json& result) {
                                {"max", make_metric(!list.empty(), max_attempt)}};
   result["host_pause_ms"] =
       summarize_statuses(record, [](const auto& status) { return Duration(status.pause_ns()); });
+  result["cpu_throttle_ms"] = summarize_statuses(
+      record, [](const auto& status) { return Duration(status.brownout().cpu_throttle_ns()); });
+  result["write_throttle_ms"] = summarize_statuses(
+      record, [](const auto& status) { return Duration(status.brownout().write_throttle_ns()); });
   for (const wire::MigrationPhase phase : kPhases) {
     result["phase_ms"][wire::get_enum_name(phase)] =
         summarize_statuses(record, [&](const auto& status) { return get_phase_duration(status, phase); });

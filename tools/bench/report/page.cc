@@ -38,7 +38,10 @@ report::Activity read_activity(const Json& result) {
         {migration["id"], migration["vm"], migration["source_host"], migration["destination_host"],
          read_range(migration, activity.range), migration["outcome"], migration["reason"],
          get_number(migration["host_pause_ms"]) / 1e3, migration["memory_sent_bytes"],
-         migration["memory_dirty_bytes_per_second"], migration["throttle_percentage"]});
+         migration["memory_dirty_bytes_per_second"], migration["throttle_percentage"],
+         get_number(migration["brownout"]["cpu_throttle_ms"]) / 1e3,
+         get_number(migration["brownout"]["write_throttle_ms"]) / 1e3,
+         get_number(migration["brownout"]["mean_write_delay_ms"]) / 1e3});
   }
   for (const Json& pause : result["pause_list"]) {
     activity.pauses_seconds.push_back(get_number(pause["pause_ms"]) / 1e3);

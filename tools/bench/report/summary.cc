@@ -43,6 +43,9 @@ constexpr std::pair<std::string_view, std::string_view> kRows[] = {
     {"",
      "{attempts_per_vm.mean} attempts per VM, {vms_left_behind} VMs left behind, {migrations_per_hour} per "
      "hour"},
+    {"Brownout",
+     "{cpu_throttle_ms.count} CPU throttles, max {cpu_throttle_ms.max}; {write_throttle_ms.count} write "
+     "throttles, max {write_throttle_ms.max}"},
     {"Drain time", "{drain_seconds} for {dirty_bytes_at_start} dirty; floor {drain_floor_seconds}"},
     {"Migrating guests",
      "longest stall {migrating_guests.longest_stall_ms}, completed/offered load "

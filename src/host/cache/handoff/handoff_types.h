@@ -10,6 +10,14 @@ namespace handoff::cache {
 // The limit on the total length of CacheUpdate.base_offered.
 inline constexpr uint64_t kMaxBaseOfferSize = 64 * kMiB;
 
+// The writes whose replies the convergence throttle has delayed since the disk was opened.
+struct ThrottleTotals {
+  uint64_t write_count = 0;
+  Duration total_delay{};
+  // The time in which at least one of them waited.
+  Duration duration{};
+};
+
 struct WritebackStatus {
   // Both include writeback in flight. Each dirty block counts as one extent.
   uint64_t dirty_bytes = 0;
@@ -29,6 +37,8 @@ struct WritebackStatus {
   Duration queueing_duration{};
   // For how long the throttle has been holding replies without releasing one.
   Duration held_reply_duration{};
+  // Only of a single disk.
+  ThrottleTotals throttle_totals;
   bool is_converged = true;
   // The guest outruns the disk's share of writeback, so its convergence waits for that of the host's other
   // disks.

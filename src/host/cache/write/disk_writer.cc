@@ -161,6 +161,7 @@ WritebackStatus DiskWriter::get_writeback_status() const {
       .estimated_flush_duration = latency + transfer_duration,
       .queueing_duration = std::max<Duration>(transfer_duration - latency, 0s),
       .held_reply_duration = throttle_.get_held_reply_duration(),
+      .throttle_totals = throttle_.get_totals(),
       .is_converged = throttle_.is_converged(),
       .is_queued = queue_entry_ && !queue_entry_->is_active(),
   };

@@ -92,8 +92,11 @@ void WriteThrottle::release_held_replies() {
 }
 
 Task<> WriteThrottle::wait_for_reply_time(int64_t block_count) {
-  if (waiting_reply_count_++ == 0) {
-    hold_start_time_ = get_time();
+  const TimePoint start_time = get_time();
+  const bool was_converging = is_converging_;
+  const bool is_first = waiting_reply_count_++ == 0;
+  if (is_first) {
+    hold_start_time_ = start_time;
   }
   const ScopeExit end_wait([this] {
     --waiting_reply_count_;
@@ -107,6 +110,11 @@ Task<> WriteThrottle::wait_for_reply_time(int64_t block_count) {
   }
   writeback_.set_reply_awaits_commit(false);
   const TimePoint now = get_time();
+  if (was_converging && (!is_first || last_delay_time_ >= start_time)) {
+    ++totals_.write_count;
+    totals_.total_delay += now - start_time;
+    totals_.duration += now - hold_start_time_;
+  }
   const TimePoint reply_time = get_reply_time();
   if (const double rate = get_writeback_rate(); rate > 0) {
     const Duration delay = compute_duration(charged_block_count_, rate * flow::kMinThrottleFactor);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/flow/constants.h"
+#include "host/cache/handoff/handoff_types.h"
 #include "host/cache/write/dirty_limiter.h"
 #include "host/cache/write/writeback.h"
 
@@ -31,6 +32,7 @@ class WriteThrottle {
   Duration get_held_reply_duration() const {
     return waiting_reply_count_ > 0 ? get_time() - hold_start_time_ : 0s;
   }
+  const ThrottleTotals& get_totals() const { return totals_; }
 
  private:
   double get_writeback_rate() const { return writeback_.get_meter().sustained.get_blocks_per_second(); }
@@ -58,6 +60,7 @@ class WriteThrottle {
   TimePoint progress_time_;
   // Replies may be further apart than kMaxReplyInterval, because convergence made no progress with it.
   bool is_starved_ = false;
+  ThrottleTotals totals_;
 };
 
 }  // namespace handoff::cache

@@ -14,7 +14,12 @@ constexpr Duration kLowestDowntimeLimit = 1ms;
 constexpr Duration kHighestDowntimeLimit = 2000s;
 // Admission gives the disks at most half of the pause deadline. Device state needs the remainder.
 constexpr int kPauseDeadlineDivisor = 3;
+// Passes that shrink by this factor add up to ten times the first of them. Slower progress counts as none.
 constexpr double kImprovementFactor = 0.9;
+// The throttle follows this many passes without progress even if the measured rates do not explain them.
+constexpr int kMaxStagnantPassCount = 3;
+// A pass that shared the link for a larger part of its time says nothing about the whole link.
+constexpr double kMaxSharedPart = 0.05;
 // If each pass is at most this part of the previous one, the copy takes at most twice as long as its first.
 constexpr double kTargetShrinkFactor = 0.5;
 constexpr Duration kThrottleTimeSlice = 10ms;
@@ -55,11 +60,12 @@ MemoryConvergence::MemoryConvergence(const PrecopyOptions& options, uint64_t tot
                                kLowestThrottlePercentage, kHighestThrottlePercentage)),
       converge_timeout_(options.converge_timeout),
       downtime_limit_(std::min(kInitialDowntimeLimit, max_downtime_limit_)),
-      latest_{{.sync_count = 1}, link_->get_statistics(), start_time},
+      latest_{{.sync_count = 1, .remaining_bytes = total_bytes}, link_->get_statistics(), start_time},
       pass_start_(latest_),
       last_improvement_(latest_),
       pass_bytes_(static_cast<double>(usage.populated_bytes())) {
   progress_.set_total_bytes(total_bytes);
+  progress_.set_populated_bytes(usage.populated_bytes());
   progress_.set_remaining_bytes(usage.populated_bytes());
   progress_.set_dirty_bytes_per_second(usage.dirty_bytes_per_second());
   progress_.set_pass_count(1);
@@ -92,7 +98,7 @@ Result<> MemoryConvergence::record_sample(const MemorySample& sample, TimePoint 
   RETURN_IF_ERROR(check_copy_advances(previous));
   if (has_pass_ended) {
     update_switchover_offset(sample.remaining_bytes, kMinSwitchoverMargin);
-    return finish_pass();
+    return finish_pass(previous);
   }
   // Without progress, the sample gives no rate of the link.
   const bool has_progress = sample.copied_bytes > previous.sample.copied_bytes;
@@ -130,7 +136,13 @@ void MemoryConvergence::update_progress(const Observation& previous) {
                                     ? std::min(latest_.sample.remaining_bytes, unsent_bytes)
                                     : latest_.sample.remaining_bytes);
   progress_.set_dirty_bytes_per_second(latest_.sample.dirty_bytes_per_second);
-  progress_.set_throttle_percentage(latest_.sample.throttle_percentage);
+  // QEMU reports no throttle once the guest has stopped.
+  progress_.set_throttle_percentage(
+      std::max<uint64_t>(progress_.throttle_percentage(), latest_.sample.throttle_percentage));
+  if (latest_.sample.throttle_percentage > 0) {
+    progress_.set_throttle_duration_ns(progress_.throttle_duration_ns() +
+                                       (latest_.time - previous.time).count());
+  }
   if (latest_.time > previous.time) {
     const double seconds = to_seconds(latest_.time - previous.time);
     const double window_seconds = std::max(
@@ -162,23 +174,39 @@ Result<> MemoryConvergence::check_first_pass() {
   if (get_active_duration(*overload_start_) < std::min(kOverloadTimeout, converge_timeout_)) {
     return {};
   }
-  return make_refusal(link_rate);
+  return refuse_copy(link_rate);
 }
 
-Result<> MemoryConvergence::finish_pass() {
+// Returns the size of the pass that has started since `previous`, or the mean if several have.
+double MemoryConvergence::measure_pass_size(const Observation& previous) const {
+  const MemorySample& sample = latest_.sample;
+  const auto remaining_bytes = static_cast<double>(sample.remaining_bytes);
+  const double new_bytes = static_cast<double>(sample.copied_bytes - previous.sample.copied_bytes) +
+                           remaining_bytes - static_cast<double>(previous.sample.remaining_bytes);
+  const uint64_t pass_count = std::max<uint64_t>(sample.sync_count - previous.sample.sync_count, 1);
+  // After a synchronization within a pass, remaining_bytes includes the rest of that pass.
+  return std::max(new_bytes / static_cast<double>(pass_count), remaining_bytes);
+}
+
+bool MemoryConvergence::has_outrun_link(const Observation& start) const {
+  return latest_.link.shared_duration - start.link.shared_duration <=
+             kMaxSharedPart * (latest_.link.send_duration - start.link.send_duration) &&
+         static_cast<double>(latest_.sample.dirty_bytes_per_second) >
+             kImprovementFactor * get_link_rate(start);
+}
+
+Result<> MemoryConvergence::finish_pass(const Observation& previous) {
   const Observation start = std::exchange(pass_start_, latest_);
   const MemorySample& sample = latest_.sample;
   const double link_rate = get_link_rate(start);
   const auto copied_bytes = static_cast<double>(sample.copied_bytes - start.sample.copied_bytes);
-  // The average measures passes that are shorter than the sampling interval, and remaining_bytes a pass that
-  // spans several synchronizations. The first pass says nothing about the next.
   const bool was_first_pass = start.sample.copied_bytes == 0;
-  const double average_bytes =
-      was_first_pass ? 0 : copied_bytes / (sample.sync_count - start.sample.sync_count);
-  const double previous_bytes =
-      std::exchange(pass_bytes_, std::max<double>(average_bytes, sample.remaining_bytes));
+  const double previous_bytes = std::exchange(pass_bytes_, measure_pass_size(previous));
+  progress_.set_rewritten_bytes(std::max(progress_.rewritten_bytes(), static_cast<uint64_t>(pass_bytes_)));
   const Duration pass_duration = to_duration(pass_bytes_ / link_rate);
-  const bool is_shrinking = pass_bytes_ <= previous_bytes * kTargetShrinkFactor;
+  const bool is_smallest = pass_bytes_ < smallest_pass_bytes_ * kImprovementFactor;
+  const bool is_stagnant = pass_bytes_ > previous_bytes * kImprovementFactor;
+  stagnant_pass_count_ = (is_smallest ? 0 : stagnant_pass_count_) + (is_stagnant ? 1 : 0);
 
   // QEMU's rate includes the time of its synchronizations. Under emulation those wait for each throttled
   // vCPU, so throttling lowers the rate until no pass fits. A pass that the link carries in time may be the
@@ -188,29 +216,35 @@ Result<> MemoryConvergence::finish_pass() {
           ? std::max(link_rate * to_seconds(get_active_duration(start)) / (copied_bytes + 1), 1.0)
           : 1;
   const Duration previous_limit = downtime_limit_;
-  if (!is_shrinking) {
-    if (pass_duration > downtime_limit_) {
-      link_->set_priority(MemoryPriority::kBusyGuest);
-    }
+  const uint64_t previous_throttle = throttle_percentage_;
+  if (pass_bytes_ > previous_bytes * kTargetShrinkFactor && pass_duration > downtime_limit_) {
+    link_->set_priority(MemoryPriority::kBusyGuest);
+  }
+  if (is_stagnant) {
     downtime_limit_ = std::min(downtime_limit_ * 2, max_downtime_limit_);
-    if (pass_duration > max_downtime_limit_ || previous_limit == max_downtime_limit_) {
+    if ((pass_duration > max_downtime_limit_ || previous_limit == max_downtime_limit_) &&
+        (has_outrun_link(start) || stagnant_pass_count_ >= kMaxStagnantPassCount)) {
       raise_throttle(link_rate);
     }
   }
-  if (pass_bytes_ < smallest_pass_bytes_ * kImprovementFactor ||
-      (downtime_limit_ > previous_limit && pass_duration < max_downtime_limit_) ||
-      sample.throttle_percentage > start.sample.throttle_percentage) {
-    if (!was_first_pass) {
-      smallest_pass_bytes_ = std::min(smallest_pass_bytes_, pass_bytes_);
-    }
-    last_improvement_ = latest_;
+  if (is_smallest && !was_first_pass) {
+    smallest_pass_bytes_ = pass_bytes_;
   }
   const bool has_remedy = sample.throttle_percentage < max_throttle_percentage_;
+  // A pass of a large guest can outlast the timeout, which must not expire before a remedy has been tried.
+  const bool is_remedy_pending =
+      has_remedy && (throttle_percentage_ > previous_throttle ||
+                     (is_stagnant && stagnant_pass_count_ < kMaxStagnantPassCount));
+  if (is_smallest || is_remedy_pending ||
+      (downtime_limit_ > previous_limit && pass_duration < max_downtime_limit_) ||
+      sample.throttle_percentage > start.sample.throttle_percentage) {
+    last_improvement_ = latest_;
+  }
   if (get_active_duration(last_improvement_) <
       (has_remedy ? converge_timeout_ : std::min(kOverloadTimeout, converge_timeout_))) {
     return {};
   }
-  return make_refusal(link_rate);
+  return refuse_copy(link_rate);
 }
 
 // Starts at the throttle that the measured dirty rate needs, and halves the vCPUs' time whenever the current
@@ -226,7 +260,8 @@ void MemoryConvergence::raise_throttle(double link_rate) {
   throttle_percentage_ = std::min(100 - static_cast<uint64_t>(run_percentage), max_throttle_percentage_);
 }
 
-Failure MemoryConvergence::make_refusal(double link_rate) const {
+Failure MemoryConvergence::refuse_copy(double link_rate) {
+  progress_.set_has_diverged(true);
   const uint64_t dirty_rate = latest_.sample.dirty_bytes_per_second;
   const double lowest_dirty_rate = static_cast<double>(dirty_rate * (100 - max_throttle_percentage_)) /
                                    static_cast<double>(100 - latest_.sample.throttle_percentage);

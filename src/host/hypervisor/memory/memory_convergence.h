@@ -27,9 +27,9 @@ struct MemorySample {
 // Returns for how long a throttled vCPU stops after each time slice of 10 ms.
 Duration get_throttle_duration(uint64_t throttle_percentage);
 
-// Decides what a memory copy needs in order to end, and when to refuse it. A guest whose passes do not shrink
-// gets the link to itself, then a longer final pass, and then a throttle. So it has about the shortest pause
-// that its dirty rate allows.
+// Decides what a memory copy needs in order to end, and when to refuse it. A guest whose passes shrink slowly
+// gets the link to itself. Only if they then cease to shrink does it get a longer final pass, and then a
+// throttle. So it has about the shortest pause that its dirty rate allows.
 class MemoryConvergence {
  public:
   // `usage` was measured before the copy. total_bytes is the size of the guest's RAM.
@@ -60,10 +60,13 @@ class MemoryConvergence {
   void update_progress(const Observation& previous);
   Result<> check_copy_advances(const Observation& previous);
   Result<> check_first_pass();
-  Result<> finish_pass();
+  Result<> finish_pass(const Observation& previous);
+  double measure_pass_size(const Observation& previous) const;
+  // Whether the guest outran the link, and not only its share of it, in the pass since `start`.
+  bool has_outrun_link(const Observation& start) const;
   void update_switchover_offset(uint64_t remaining_bytes, uint64_t min_margin);
   void raise_throttle(double link_rate);
-  Failure make_refusal(double link_rate) const;
+  Failure refuse_copy(double link_rate);
 
   std::shared_ptr<MemoryLink> link_;
   wire::MemoryUsage usage_;
@@ -83,6 +86,8 @@ class MemoryConvergence {
   std::optional<Observation> overload_start_;
   double pass_bytes_;
   double smallest_pass_bytes_ = std::numeric_limits<double>::infinity();
+  // The passes that did not shrink, since the smallest one.
+  int stagnant_pass_count_ = 0;
   // For how long the samples have shown no progress while the link was not held.
   Duration stall_duration_{};
 };

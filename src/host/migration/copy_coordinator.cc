@@ -1,0 +1,112 @@
+#include "host/migration/copy_coordinator.h"
+
+namespace handoff::migration {
+namespace {
+
+constexpr Duration kStartPollInterval = 2ms;
+// Also between the requests of a waiting copy that the destination has denied.
+constexpr Duration kUpdateInterval = 10ms;
+// A copy that sends nothing keeps its rank for this part of its expected duration. So a short stall of a long
+// copy starts no other one, and the fixed delays of short copies overlap.
+constexpr double kIdleTimeoutShare = 1.0 / 8;
+constexpr Duration kMaxCopyIdleTimeout = 250ms;
+
+}  // namespace
+
+Duration CopyCoordinator::estimate_wait() { return update_source(describe_demand(), true).expected_wait; }
+
+Task<> CopyCoordinator::wait_for_start() {
+  // A copy that its destination denies does not delay the later ones.
+  bool is_denied = false;
+  for (TimePoint request_time = get_time();; co_await sleep_for(kStartPollInterval)) {
+    wire::CopyDemand demand = describe_demand();
+    const bool is_admitted = !link_.is_paused();
+    if (!update_source(demand, is_admitted && !is_denied).may_send || !is_admitted ||
+        get_time() < request_time) {
+      continue;
+    }
+    is_denied = !(co_await update_destination(demand, true)).may_send();
+    request_time = get_time() + kUpdateInterval;
+    if (update_source(demand, !is_denied).may_send && !is_denied) {
+      demand.set_stage(wire::COPY_STAGE_FIRST_PASS);
+      update_source(demand, true);
+      co_return;
+    }
+    if (!is_denied) {
+      co_await update_destination(demand, false);
+    }
+  }
+}
+
+Task<> CopyCoordinator::control_copy() {
+  const double expected_seconds =
+      static_cast<double>(vm_.get_memory_usage().populated_bytes()) / scheduler_.get_bytes_per_second();
+  const std::chrono::duration<double> idle_timeout(
+      std::clamp(kIdleTimeoutShare * expected_seconds, 0.0, to_seconds(kMaxCopyIdleTimeout)));
+  wire::ScheduleCopyResponse remote;
+  remote.set_may_send(true);
+  bool may_send = true;
+  TimePoint progress_time = get_time();
+  for (uint64_t previous_bytes = 0;; co_await sleep_for(kUpdateInterval)) {
+    const uint64_t sent_bytes = link_.get_statistics(get_time()).sent_bytes;
+    const bool has_advanced = sent_bytes > std::exchange(previous_bytes, sent_bytes);
+    progress_time = has_advanced || !may_send ? get_time() : progress_time;
+    const bool is_active = get_time() - progress_time <= idle_timeout + kStartPollInterval;
+    wire::CopyDemand demand = describe_demand();
+    demand.set_sent_bytes_per_second(measure_rate(sent_bytes));
+    if (link_.has_reservation()) {
+      demand.set_stage(wire::COPY_STAGE_SWITCHOVER);
+    } else {
+      demand.set_stage(vm_.get_memory_progress().pass_count() > 1 ? wire::COPY_STAGE_LATER_PASS
+                                                                  : wire::COPY_STAGE_FIRST_PASS);
+    }
+    // A copy that one host holds leaves the other host's link to other copies.
+    const auto local = update_source(demand, is_active && remote.may_send());
+    const auto apply_decisions = [&] {
+      may_send = local.may_send && remote.may_send();
+      link_.set_access({.may_send = may_send,
+                        .is_shared = local.is_shared || remote.is_shared(),
+                        .predecessor_count = local.predecessor_count},
+                       get_time());
+    };
+    apply_decisions();
+    remote = co_await update_destination(demand, is_active && local.may_send);
+    apply_decisions();
+  }
+}
+
+wire::CopyDemand CopyCoordinator::describe_demand() const {
+  const wire::MemoryProgress progress = vm_.get_memory_progress();
+  wire::CopyDemand demand;
+  demand.set_remaining_bytes(progress.remaining_bytes());
+  demand.set_dirty_bytes_per_second(progress.dirty_bytes_per_second());
+  demand.set_is_exclusive(link_.is_exclusive());
+  return demand;
+}
+
+hypervisor::CopyScheduler::Decision CopyCoordinator::update_source(wire::CopyDemand demand, bool is_active) {
+  demand.set_is_active(is_active);
+  return scheduler_.update_copy(ticket_, demand, get_time());
+}
+
+// The admission and the memory channels report a destination that fails.
+Task<wire::ScheduleCopyResponse> CopyCoordinator::update_destination(wire::CopyDemand demand,
+                                                                     bool is_active) {
+  demand.set_is_active(is_active);
+  wire::ScheduleCopyResponse permission;
+  permission.set_may_send(true);
+  co_return (co_await destination_.schedule_copy(std::move(demand))).value_or(permission);
+}
+
+uint64_t CopyCoordinator::measure_rate(uint64_t sent_bytes) {
+  const TimePoint now = get_time();
+  progress_.emplace_back(now, sent_bytes);
+  while (progress_.size() > 1 && progress_[1].first <= now - hypervisor::kCopyRateWindow) {
+    progress_.pop_front();
+  }
+  const auto [start_time, start_bytes] = progress_.front();
+  return static_cast<uint64_t>(static_cast<double>(sent_bytes - start_bytes) /
+                               to_seconds(std::max(now - start_time, hypervisor::kCopyRateWindow)));
+}
+
+}  // namespace handoff::migration
