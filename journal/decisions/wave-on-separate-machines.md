@@ -5,3 +5,61 @@ the time of a full wave go when each server has its own device and link, and do 
 
 The smallest cluster that answers it has the 40 draining hosts of the real wave, one destination for each, and 12 servers. The 320 other hosts of the fleet take
 no part in the wave, and have run on one machine.
+
+**Answer.** The drain takes 1.7 to 2.3 times the limit of the servers' links. Nothing is saturated on average: sources wait for writeback. The long tail and the slowest
+1% of the pauses are on machines whose CPUs the hypervisor gave to other tenants.
+
+## Method
+
+Commit `ef7d6988`, mutual TLS, all nodes declared `physical`, on 93 virtual machines: 80 hosts with 2 cores, 12 servers with 4, and one with 8 for etcd, the controller
+and the benchmark. Traffic runs through tunnels on the machines' own cores, with a round trip of 2 ms or more. The scenario is `scenarios/separate-machines.toml` with
+`memory = "1MiB"` for the draining class instead of `precopy_duration`. The last column adds 160 Linux guests of 256 MiB under software emulation. Each machine
+recorded `/proc/stat`, `/proc/net/dev` and `/proc/diskstats` every second.
+
+**Scaled down:** a VM has 5 MiB of dirty data instead of 2 GiB, and 1 MiB of RAM instead of 7 GiB. There are 12 servers instead of 40.
+
+The limit is 3 replicas x 12.5 GiB over 12 links of 260 MiB/s. That rate is the median of the servers' best 2 s in runs 1, 3 and 4; the links were not measured alone, so the
+true limit may be lower. Each run moved every VM at its first attempt, with 0 violations.
+
+| | Run 1 | Run 2 | Run 3 | With Linux guests |
+|---|---|---|---|---|
+| **Drain time, s**; the limit is 12.3 | 24.6 | 28.1 | 20.4 | 21.1 |
+| Over the limit | 2.0 | 2.3 | 1.7 | 1.7 |
+| **Hosts that finished a phase for all VMs: 50% / 90% / last, s** | | | | |
+| prepare | 15.1 / 17.7 / 23.7 | 21.9 / 25.3 / 27.1 | 13.5 / 16.3 / 20.1 | 14.9 / 18.4 / 20.5 |
+| converge | 16.7 / 18.8 / 24.4 | 24.4 / 26.3 / 28.0 | 14.5 / 16.9 / 20.2 | 16.4 / 19.0 / 20.9 |
+| admit to commit | 16.9 / 19.0 / 24.6 | 24.6 / 26.5 / 28.1 | 14.6 / 17.1 / 20.4 | 16.6 / 19.3 / 21.2 |
+| Long tail, s | 5.6 | 1.6 | 3.3 | 1.9 |
+| **One migration: p50 / p99, ms** | | | | |
+| prepare | 19 / 93 | 17 / 77 | 18 / 84 | 36 / 342 |
+| converge | 1,030 / 9,565 | 1,518 / 15,465 | 1,165 / 8,040 | 872 / 6,214 |
+| admit, with the copy of RAM | 117 / 478 | 115 / 317 | 117 / 388 | 136 / 5,177 |
+| release, with the final writeback | 0.1 / 13 | 0.0 / 17 | 0.1 / 9 | 0.0 / 10 |
+| commit | 9 / 41 | 8 / 48 | 9 / 46 | 15 / 68 |
+| Pause: p50 / p99 / maximum | 13 / 49 / 130 | 11 / 60 / 187 | 12 / 52 / 182 | 20 / 101 / 190 |
+| The same between hosts that lost under 10% of their CPU time, on the hosts' clocks | 10 / 31 / 77 | 9 / 34 / 60 | 10 / 24 / 56 | 17 / 83 / 131 |
+| **Until 90% of the hosts had finished; means over the machines** | | | | |
+| Source: % of its cores computing; stolen | 29; 11 | 25; 10 | 33; 10 | 47; 11 |
+| Source: sending, MiB/s | 55 | 39 | 63 | 79 |
+| Source: % idle, waiting in `converge` | 60 | 65 | 57 | 42 |
+| Destination: % computing; stolen | 18; 8 | 16; 9 | 18; 9 | 66; 6 |
+| Server: % computing; stolen (the worst server) | 47; 12 (33) | 40; 14 (45) | 50; 8 (18) | 52; 7 (20) |
+| Server: receiving, MiB/s | 172 | 126 | 192 | 178 |
+| Server: % of the time with a request on its disk | 43 | 40 | 43 | 44 |
+| Controller's machine: % computing | 15 | 10 | 14 | 9 |
+| **The last hosts** | | | | |
+| End of the first host, s (% stolen) | 11.9 (0) | 15.0 (1) | 11.8 (4) | 11.9 (5) |
+| % stolen on the last four | 45, 55, 52, 59 | 22, 30, 46, 39 | 21, 24, 50, 44 | 41, 42, 41, 34 |
+
+## Why the last were last
+
+Every host had the same work, and there was no fault. The last ones were slower machines: they lost 21 to 59% of their CPU time, against a mean of 10%. The same two were last in
+runs 1 to 3. In those runs, 23 to 25 of the 26 longest pauses had a host that lost over a quarter of its CPU time in those 2 s; the median migration's worse host lost 7 to 14%.
+
+## What stands between the result and the limit
+
+- The drain time follows the slowest server: 20, 25 and 28 s with 18, 33 and 45% stolen there. That fits writeback that waits for all three replicas of logs that are spread evenly,
+  but four runs do not prove it.
+- The windows take scheduling delay for queueing, so a host with stolen CPU time sends at half the rate of the others, with idle cores.
+  [A higher delay target](windows-on-separate-machines.md) buys drain time with pause time, and the pause matters more.
+- The devices are no limit here. The one machine's result was a property of its shared disk.
