@@ -23,6 +23,11 @@ class Backoff {
       : initial_delay_(initial_delay), max_delay_(max_delay) {}
 
   Duration take_delay() { return compute_backoff_delay(initial_delay_, max_delay_, retry_count_++); }
+  // Returns between half of take_delay() and all of it, so that the retries of many clients spread out.
+  Duration take_random_delay(uint64_t random) {
+    const Duration half = take_delay() / 2;
+    return half + Duration(random % (half.count() + 1));
+  }
   [[nodiscard]] Waiter wait_for_retry() { return sleep_for(take_delay()); }
   void reset_delay() { retry_count_ = 0; }
 

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "base/common/clock.h"
 #include "base/common/result.h"
 #include "base/io/task.h"
 #include "base/memory/buffer.h"
@@ -60,6 +61,8 @@ struct Endpoint {
   uint64_t shard_key = 0;
   // With TLS, the peer must have this role, and this name unless it is empty.
   PeerIdentity expected_peer{};
+  // Limits the time until the peer's kernel has accepted the connection, but not the TLS handshake.
+  std::optional<Duration> connect_timeout{};
 };
 
 // Addresses are "host:port", "[ipv6]:port" or "unix:PATH".
@@ -69,6 +72,7 @@ class Network {
 
   // Connections between daemons: routed to a shard, and authenticated if TLS is configured.
   // Every shard of a daemon listens on the same address and accepts the connections routed to it.
+  // kLimitExceeded means that the peer has refused the handshake, because it is overloaded.
   virtual Task<Result<std::unique_ptr<Stream>>> connect_to_peer(Endpoint endpoint) = 0;
   virtual Result<std::unique_ptr<Listener>> listen_for_peers(const std::string& address) = 0;
 

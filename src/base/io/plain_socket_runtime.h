@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/io/connect_timeout.h"
 #include "base/io/forwarding_runtime.h"
 
 namespace handoff {
@@ -14,7 +15,7 @@ class PlainSocketRuntime final : public ForwardingRuntime, private Network {
 
  private:
   Task<Result<std::unique_ptr<Stream>>> connect_to_peer(Endpoint endpoint) override {
-    return connect(std::move(endpoint.address));
+    return limit_connect_duration(connect(std::move(endpoint.address)), endpoint.connect_timeout);
   }
   Result<std::unique_ptr<Listener>> listen_for_peers(const std::string& address) override {
     return listen(address);

@@ -5,7 +5,7 @@
 #include "base/common/log.h"
 #include "base/common/scope_exit.h"
 #include "base/io/backoff.h"
-#include "base/io/combinators.h"
+#include "base/io/sync.h"
 #include "base/rpc/frame_reader.h"
 
 namespace handoff::rpc {
@@ -13,14 +13,19 @@ namespace {
 
 namespace intrusive = boost::intrusive;
 
-// TCP retransmits a SYN after 1 s, so consecutive attempts send one SYN per second.
+// TCP retransmits a SYN after 1 s, so consecutive attempts send one SYN per second. The TLS handshake has a
+// longer timeout, because a peer that is only slow would lose the work that it has done.
 constexpr Duration kConnectTimeout = 2s;
-// Calls wait for the next attempt instead of failing on an earlier one, so the backoff must be short.
+// Calls wait for the next attempt instead of failing on an earlier one, so the backoff must be short. These
+// attempts cost the peer nothing: it is down or unreachable.
 constexpr Duration kMinConnectBackoff = 500us;
 constexpr Duration kMaxConnectBackoff = 10ms;
+// After an overloaded peer has refused the handshake. Each delay is random, between half of this and all.
+constexpr Duration kMinRefusalBackoff = 250ms;
+constexpr Duration kMaxRefusalBackoff = 2s;
 // Several sleeps instead of one deadline: a stall of this process then counts as a single interval.
 constexpr Duration kProbeInterval = 250ms;
-constexpr int kProbeIntervalCount = 4;
+constexpr int64_t kProbeIntervalCount = 4;
 
 constexpr size_t kMaxPendingCallCount = 65536;
 constexpr uint64_t kMaxUnsentBytes = 1 * kGiB;
@@ -49,9 +54,17 @@ struct CallIdKey {
 
 class Client::Connection {
  public:
-  Connection(Runtime& runtime, Endpoint endpoint) : runtime_(runtime), endpoint_(std::move(endpoint)) {}
+  Connection(Runtime& runtime, Endpoint endpoint) : runtime_(runtime), endpoint_(std::move(endpoint)) {
+    endpoint_.connect_timeout = kConnectTimeout;
+  }
 
   const Endpoint& get_endpoint() const { return endpoint_; }
+
+  void disconnect_if_idle() {
+    if (calls_.empty() && stream_) {
+      disconnect("the connection is idle");
+    }
+  }
 
   Result<> start_call(PendingCall& call, CallParameters& parameters, const ProtobufMessage& request) {
     if (is_closed_) {
@@ -149,10 +162,17 @@ class Client::Connection {
     if (get_time() < next_connect_time_) {
       co_await sleep_until(next_connect_time_);
     }
-    auto stream = co_await run_with_timeout(runtime_.get_network().connect_to_peer(endpoint_),
-                                            kConnectTimeout, "connect");
+    const TimePoint start_time = get_time();
+    auto stream = co_await runtime_.get_network().connect_to_peer(endpoint_);
     // Only a received frame resets the backoff, because a peer may accept connections and close them.
-    next_connect_time_ = get_time() + connect_backoff_.take_delay();
+    const bool is_refused = !stream && stream.error().code == ErrorCode::kLimitExceeded;
+    next_connect_time_ =
+        get_time() + (is_refused ? refusal_backoff_.take_random_delay(runtime_.generate_random())
+                                 : connect_backoff_.take_delay());
+    // A peer whose handshake was this slow would miss the ping too, and pay for another handshake.
+    const Duration connect_duration = get_time() - start_time;
+    probe_interval_count_ =
+        connect_duration > kConnectTimeout ? connect_duration / kProbeInterval : kProbeIntervalCount;
     CO_ASSIGN_OR_RETURN(stream_, std::move(stream));
     co_return {};
   }
@@ -192,6 +212,7 @@ class Client::Connection {
     while (true) {
       CO_ASSIGN_OR_RETURN(Frame frame, co_await reader.read_frame());
       connect_backoff_.reset_delay();
+      refusal_backoff_.reset_delay();
       CO_RETURN_IF_ERROR(dispatch_frame(std::move(frame)));
     }
   }
@@ -204,6 +225,9 @@ class Client::Connection {
     const auto call = calls_.find(frame.header.call_id);
     if (kind != FrameKind::kPong && call != calls_.end()) {
       call->is_answered = true;
+      if (last_receive_time_ < call->start_time + kProbeInterval) {
+        probe_interval_count_ = kProbeIntervalCount;
+      }
       complete_call(
           *call, kind == FrameKind::kError ? Result<Frame>(Failure(parse_error(frame))) : std::move(frame));
     }
@@ -216,7 +240,7 @@ class Client::Connection {
       co_await probe_requested_.wait();
     } while (co_await probe_peer());
     disconnect(fmt::format("no response to a ping within {:.0f} ms",
-                           to_milliseconds(kProbeInterval * kProbeIntervalCount)));
+                           to_milliseconds(kProbeInterval * probe_interval_count_)));
   }
 
   // Returns whether any byte arrived after the ping was queued.
@@ -224,7 +248,7 @@ class Client::Connection {
     const TimePoint ping_time = get_time();
     is_ping_queued_ = true;
     output_queued_.notify_all();
-    for (int count = 0; count < kProbeIntervalCount; ++count) {
+    for (int64_t count = 0; count < probe_interval_count_; ++count) {
       co_await sleep_for(kProbeInterval);
       if (last_receive_time_ >= ping_time) {
         co_return true;
@@ -234,7 +258,7 @@ class Client::Connection {
   }
 
   Runtime& runtime_;
-  const Endpoint endpoint_;
+  Endpoint endpoint_;
   bool is_closed_ = false;
 
   uint64_t last_call_id_ = 0;
@@ -246,7 +270,9 @@ class Client::Connection {
 
   TimePoint next_connect_time_ = TimePoint::min();
   Backoff connect_backoff_{kMinConnectBackoff, kMaxConnectBackoff};
+  Backoff refusal_backoff_{kMinRefusalBackoff, kMaxRefusalBackoff};
   TimePoint last_receive_time_ = TimePoint::min();
+  int64_t probe_interval_count_ = kProbeIntervalCount;
   Condition probe_requested_;
   std::unique_ptr<Stream> stream_;
   // Empty while neither connected nor connecting.
@@ -259,6 +285,8 @@ Client::Client(Runtime& runtime, Endpoint endpoint, const CallGate* gate)
 Client::~Client() { connection_->close(); }
 
 const Endpoint& Client::get_endpoint() const { return connection_->get_endpoint(); }
+
+void Client::disconnect_if_idle() { connection_->disconnect_if_idle(); }
 
 Task<Result<BufferList>> Client::exchange_messages(Connection& connection, CallParameters& parameters,
                                                    const ProtobufMessage& request,

@@ -43,6 +43,8 @@ class Client {
   }
 
   const Endpoint& get_endpoint() const;
+  // Closes the connection unless a call is pending. The next call connects again.
+  void disconnect_if_idle();
 
  private:
   class Connection;

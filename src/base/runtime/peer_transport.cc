@@ -5,6 +5,7 @@
 
 #include "base/common/log.h"
 #include "base/io/combinators.h"
+#include "base/runtime/handshake_queue.h"
 #include "base/runtime/peer_preamble.h"
 #include "base/uring/listening_socket.h"
 
@@ -54,26 +55,30 @@ class PeerTransport::ShardListener final : public Listener {
   Task<> accept_sockets() {
     while (true) {
       const ConnectedSocket socket = co_await socket_->accept(ring_);
-      spawn_handshake(route_socket(socket), socket.peer_address);
+      wait_for_client(route_socket(socket), socket.peer_address);
     }
   }
 
-  // At the limit the oldest handshake is cancelled, so that stalled clients cannot exclude new ones.
-  void spawn_handshake(Task<Result<>> handshake, const std::string& peer_address) {
-    if (handshakes_.size() == kMaxHandshakeCount) {
-      log_warning("oldest peer handshake cancelled: address={} handshake_count={}", get_address(),
-                  handshakes_.size());
-      handshakes_.pop_front();
+  static Task<> run_handshake_phase(Task<Result<>> phase, std::string peer_address) {
+    const Result<> result = co_await run_with_timeout(std::move(phase), kHandshakeTimeout, "handshake");
+    // kUnavailable means that the client disconnected, as every TCP health check does.
+    if (!result && result.error().code != ErrorCode::kUnavailable) {
+      log_warning("peer connection rejected: peer_address={} error={}", peer_address, result.error().message);
     }
-    const auto scope = handshakes_.emplace(handshakes_.end());
-    scope->spawn([this, scope, peer_address, task = std::move(handshake)]() mutable -> Task<> {
-      const Result<> result = co_await run_with_timeout(std::move(task), kHandshakeTimeout, "handshake");
-      // kUnavailable means that the client disconnected, as every TCP health check does.
-      if (!result && result.error().code != ErrorCode::kUnavailable) {
-        log_warning("peer connection rejected: peer_address={} error={}", peer_address,
-                    result.error().message);
-      }
-      handshakes_.erase(scope);
+  }
+
+  // At the limit the oldest connection is closed, so that silent clients cannot exclude new ones. It has cost
+  // no computation yet.
+  void wait_for_client(Task<Result<>> phase, const std::string& peer_address) {
+    if (silent_clients_.size() == kMaxHandshakeCount) {
+      log_warning("oldest silent peer connection closed: address={} connection_count={}", get_address(),
+                  silent_clients_.size());
+      silent_clients_.pop_front();
+    }
+    const auto scope = silent_clients_.emplace(silent_clients_.end());
+    scope->spawn([this, scope, peer_address, task = std::move(phase)]() mutable -> Task<> {
+      co_await run_handshake_phase(std::move(task), peer_address);
+      silent_clients_.erase(scope);
     });
   }
 
@@ -84,25 +89,40 @@ class PeerTransport::ShardListener final : public Listener {
     const size_t target_index = shard_key % transport_.loops_.size();
     transport_.loops_[target_index]->post([port = port_, target_index, socket] {
       if (ShardListener* target = port->listeners[target_index]) {
-        target->spawn_handshake(target->queue_stream(socket), socket.peer_address);
+        target->wait_for_client(target->admit_socket(socket), socket.peer_address);
       }
     });
     co_return {};
   }
 
-  Task<Result<>> queue_stream(ConnectedSocket socket) {
-    std::unique_ptr<Stream> stream = make_socket_stream(std::move(socket));
-    if (transport_.tls_) {
-      CO_ASSIGN_OR_RETURN(stream, co_await security::accept_tls(*transport_.tls_, std::move(stream),
-                                                                transport_.make_step_runner(shard_index_)));
+  Task<Result<>> admit_socket(ConnectedSocket socket) {
+    if (!transport_.tls_) {
+      co_return queue_stream(make_socket_stream(std::move(socket)));
     }
+    co_await ring_.wait_until_readable(socket.descriptor);
+    handshakes_.add_socket(std::move(socket));
+    co_return {};
+  }
+
+  Task<Result<>> accept_tls(ConnectedSocket socket, Semaphore::Permit starting) {
+    const security::StepRunner run_step = transport_.make_step_runner(shard_index_);
+    const auto run_step_and_release = [&](std::function<void()> step) -> Task<> {
+      co_await run_step(std::move(step));
+      starting.reset();
+    };
+    CO_ASSIGN_OR_RETURN(auto stream,
+                        co_await security::accept_tls(*transport_.tls_, make_socket_stream(std::move(socket)),
+                                                      run_step_and_release));
+    co_return queue_stream(std::move(stream));
+  }
+
+  Result<> queue_stream(std::unique_ptr<Stream> stream) {
     if (streams_.size() == kMaxQueuedStreamCount) {
-      co_return make_error(ErrorCode::kLimitExceeded, "accept queue is full: stream_count={}",
-                           streams_.size());
+      return make_error(ErrorCode::kLimitExceeded, "accept queue is full: stream_count={}", streams_.size());
     }
     streams_.push_back(std::move(stream));
     stream_queued_.notify_all();
-    co_return {};
+    return {};
   }
 
   PeerTransport& transport_;
@@ -112,7 +132,11 @@ class PeerTransport::ShardListener final : public Listener {
   const std::shared_ptr<ListeningSocket> socket_;
   std::deque<std::unique_ptr<Stream>> streams_;
   Condition stream_queued_;
-  std::list<TaskScope> handshakes_;
+  HandshakeQueue handshakes_{{}, [this](const ConnectedSocket& socket, Semaphore::Permit starting) {
+                               return run_handshake_phase(accept_tls(socket, std::move(starting)),
+                                                          socket.peer_address);
+                             }};
+  std::list<TaskScope> silent_clients_;
   TaskScope scope_;
 };
 

@@ -14,7 +14,7 @@
 
 namespace handoff::uring {
 
-// The incomplete handshakes of one listener on one shard.
+// The connections of one listener on one shard that have yet to send their preamble or to begin TLS.
 inline constexpr size_t kMaxHandshakeCount = 1024;
 
 // Routes peer connections to shards and authenticates them. All shards of a group share one instance.

@@ -1,5 +1,6 @@
 #include "base/runtime/uring_network.h"
 
+#include "base/io/connect_timeout.h"
 #include "base/uring/listening_socket.h"
 
 namespace handoff::uring {
@@ -78,7 +79,9 @@ UringNetwork::UringNetwork(EventLoop& loop, size_t shard_index, PeerTransport& p
     : loop_(loop), shard_index_(shard_index), peer_transport_(peer_transport), resolver_(loop) {}
 
 Task<Result<std::unique_ptr<Stream>>> UringNetwork::connect_to_peer(Endpoint endpoint) {
-  CO_ASSIGN_OR_RETURN(auto stream, co_await open_stream(endpoint.address, peer_transport_.has_tls()));
+  CO_ASSIGN_OR_RETURN(
+      auto stream, co_await limit_connect_duration(open_stream(endpoint.address, peer_transport_.has_tls()),
+                                                   endpoint.connect_timeout));
   co_return co_await peer_transport_.perform_client_handshake(shard_index_, std::move(stream),
                                                               std::move(endpoint));
 }

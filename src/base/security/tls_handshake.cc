@@ -92,6 +92,10 @@ Result<> TlsHandshake::advance_handshake() {
     }
     return {};
   }
+  if (!is_server() && ERR_GET_REASON(ERR_peek_error()) == SSL_R_TLSV1_ALERT_INTERNAL_ERROR) {
+    return make_openssl_error(ErrorCode::kLimitExceeded,
+                              "the peer is overloaded, and refused the TLS handshake");
+  }
   Failure failure = make_openssl_error(ErrorCode::kProtocolError, "TLS handshake failed");
   const long verify_result = SSL_get_verify_result(ssl_.get());
   return verify_result == X509_V_OK ? failure : make_verification_error(verify_result);

@@ -18,6 +18,10 @@ using StepRunner = std::function<Task<>(std::function<void()> step)>;
 Task<Result<std::unique_ptr<Stream>>> connect_tls(TlsContext context, std::unique_ptr<Stream> transport,
                                                   Endpoint endpoint, StepRunner run_step);
 
+// What a server sends in place of its handshake, so that connect_tls returns kLimitExceeded: the record of a
+// fatal internal_error alert.
+inline constexpr std::string_view kRefusalRecord{"\x15\x03\x03\x00\x02\x02\x50", 7};
+
 // Accepts every valid certificate: the caller authorizes by Stream::get_peer_identity.
 Task<Result<std::unique_ptr<Stream>>> accept_tls(TlsContext context, std::unique_ptr<Stream> transport,
                                                  StepRunner run_step);

@@ -100,10 +100,7 @@ class SocketStream final : public Stream {
     }
   }
 
-  bool is_peer_closed() const override {
-    pollfd entry{.fd = connection_->socket.descriptor->get(), .events = POLLRDHUP};
-    return poll(&entry, 1, 0) == 1 && (entry.revents & (POLLHUP | POLLRDHUP)) != 0;
-  }
+  bool is_peer_closed() const override { return uring::is_peer_closed(connection_->socket); }
 
   Result<> track_close() override {
     ASSIGN_OR_RETURN(close_tracker_, CloseTracker::get_current());
@@ -176,6 +173,11 @@ Task<Result<>> receive_exactly(ConnectedSocket socket, Buffer destination) {
     destination = destination.slice(size, destination.size() - size);
   }
   co_return {};
+}
+
+bool is_peer_closed(const ConnectedSocket& socket) {
+  pollfd entry{.fd = socket.descriptor->get(), .events = POLLRDHUP};
+  return poll(&entry, 1, 0) == 1 && (entry.revents & (POLLHUP | POLLRDHUP)) != 0;
 }
 
 std::unique_ptr<Stream> make_socket_stream(ConnectedSocket socket) {

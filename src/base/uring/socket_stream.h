@@ -25,6 +25,9 @@ Task<Result<ConnectedSocket>> connect_socket(Ring& ring, SocketAddress address);
 // Fills `destination` and reads nothing beyond it.
 Task<Result<>> receive_exactly(ConnectedSocket socket, Buffer destination);
 
+// See Stream::is_peer_closed.
+bool is_peer_closed(const ConnectedSocket& socket);
+
 std::unique_ptr<Stream> make_socket_stream(ConnectedSocket socket);
 
 }  // namespace handoff::uring

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/io/connect_timeout.h"
 #include "base/io/network.h"
 #include "tests/support/simulator/network/topology.h"
 
@@ -12,7 +13,8 @@ class ShardNetwork final : public Network {
       : topology_(topology), node_(node), shard_index_(shard_index) {}
 
   Task<Result<std::unique_ptr<Stream>>> connect_to_peer(Endpoint endpoint) override {
-    return open_connection(std::move(endpoint), /*is_peer=*/true);
+    const std::optional<Duration> timeout = endpoint.connect_timeout;
+    return limit_connect_duration(open_connection(std::move(endpoint), /*is_peer=*/true), timeout);
   }
   Result<std::unique_ptr<Listener>> listen_for_peers(const std::string& address) override {
     return open_listener(address, shard_index_);
