@@ -8,9 +8,7 @@
 
 namespace handoff::uring {
 
-WorkerPool::WorkerPool(size_t max_thread_count) : max_thread_count_(max_thread_count) {
-  threads_.emplace_back([this] { run_worker(); });
-}
+WorkerPool::WorkerPool(size_t max_thread_count) : max_thread_count_(max_thread_count) { try_add_thread(); }
 
 WorkerPool::~WorkerPool() {
   const std::lock_guard lock(mutex_);
@@ -20,16 +18,24 @@ WorkerPool::~WorkerPool() {
 
 void WorkerPool::enqueue(std::function<void()> function) {
   std::unique_lock lock(mutex_);
-  queue_.push_back(std::move(function));
-  if (queue_.size() > idle_count_ && threads_.size() < max_thread_count_) {
-    try {
-      threads_.emplace_back([this] { run_worker(); });
-    } catch (const std::system_error& error) {
-      log_debug("no worker thread was added: thread_count={} error={}", threads_.size(), error.what());
-    }
+  if (queue_.size() >= idle_count_ && threads_.size() < max_thread_count_) {
+    try_add_thread();
   }
+  if (threads_.empty()) {
+    lock.unlock();
+    return function();
+  }
+  queue_.push_back(std::move(function));
   lock.unlock();
   changed_.notify_one();
+}
+
+void WorkerPool::try_add_thread() {
+  try {
+    threads_.emplace_back([this] { run_worker(); });
+  } catch (const std::system_error& error) {
+    log_debug("no worker thread was added: thread_count={} error={}", threads_.size(), error.what());
+  }
 }
 
 void WorkerPool::run_worker() {

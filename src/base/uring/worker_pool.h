@@ -10,7 +10,7 @@
 namespace handoff::uring {
 
 // Runs blocking functions. It has one thread from the start, and adds one when all are busy. While the system
-// refuses threads, the functions wait for the existing ones.
+// refuses threads, the functions wait for the existing ones. Without any, enqueue runs the function itself.
 class WorkerPool {
  public:
   explicit WorkerPool(size_t max_thread_count);
@@ -20,6 +20,7 @@ class WorkerPool {
   void enqueue(std::function<void()> function);
 
  private:
+  void try_add_thread();
   void run_worker();
 
   const size_t max_thread_count_;

@@ -27,6 +27,14 @@ TEST(ThreadFailureTest, AWorkerPoolRunsEveryFunction) {
   EXPECT_EQ(run_count, 100);
 }
 
+TEST(ThreadFailureTest, AWorkerPoolWithoutAnyThreadRunsEveryFunction) {
+  const ThreadCreationFailure failure;
+  WorkerPool pool(8);
+  int run_count = 0;
+  pool.enqueue([&] { ++run_count; });
+  EXPECT_EQ(run_count, 1);
+}
+
 TEST(ThreadFailureTest, APageRegionGrows) {
   PageRegion region(16 * kMiB);
   const ThreadCreationFailure failure;
