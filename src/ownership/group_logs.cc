@@ -82,7 +82,7 @@ std::vector<ReplicatedLog*> GroupLogs::list_used_logs() const {
 }
 
 void GroupLogs::open_connections() const {
-  for (ReplicatedLog* log : list_used_logs()) {
+  for (ReplicatedLog* log : owned_logs_) {
     for (const auto& replica : log->get_replicas().get_replicas()) {
       replica->shard->open_connections();
     }

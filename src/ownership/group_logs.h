@@ -34,6 +34,7 @@ class GroupLogs {
   // Also those of the base images.
   std::vector<ReplicatedLog*> list_used_logs() const;
 
+  // Not those of the base images, whose servers would have connections from every host. A read opens one.
   void open_connections() const;
   void enable_appends() const;
   // ReplicaSet::set_read_floor_as_end for every owned log.

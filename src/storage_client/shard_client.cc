@@ -48,6 +48,7 @@ void ShardClient::update_address(const wire::StorageServer& server) {
 }
 
 void ShardClient::open_connections() {
+  keeps_connections_ = true;
   if (std::exchange(has_opened_connections_, true)) {
     return;
   }
@@ -59,9 +60,17 @@ void ShardClient::open_connections() {
 }
 
 void ShardClient::close_connections_unused_since(TimePoint time) {
-  if (!has_replicas() && last_reply_time_ <= time) {
+  if (last_reply_time_ > time) {
+    return;
+  }
+  if (!has_replicas()) {
     has_opened_connections_ = false;
+    keeps_connections_ = false;
     create_clients();
+  } else if (!keeps_connections_) {
+    for (auto& client : clients_) {
+      client->disconnect_if_idle();
+    }
   }
 }
 

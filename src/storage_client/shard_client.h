@@ -77,7 +77,7 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
   void update_address(const wire::StorageServer& server);
   // Connects every channel in the background.
   void open_connections();
-  // Has no effect while a replica uses the shard, or if it has replied after `time`.
+  // Has no effect if the shard has replied after `time`, or since open_connections while a replica uses it.
   void close_connections_unused_since(TimePoint time);
 
   FlowControl& get_flow_control() { return flow_control_; }
@@ -126,6 +126,7 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
   wire::ServerWitness witness_;
   std::array<std::optional<rpc::Client>, kChannelCount> clients_;
   bool has_opened_connections_ = false;
+  bool keeps_connections_ = false;
   bool is_full_ = false;
   uint64_t bulk_record_size_ = 0;
   // Never kSlow or kStalled, which get_health derives from flow_control_.

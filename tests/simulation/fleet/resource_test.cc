@@ -29,6 +29,20 @@ TEST(ResourceTest, MigrationEvictsNeitherBaseBlocksNorBlocksOfOtherVms) {
   EXPECT_OK(check_recovery(fleet));
 }
 
+TEST(ResourceTest, ABaseImageGetsConnectionsOnlyFromItsReads) {
+  TestFleet fleet({.host_shard_count = 1, .storage = {.server_count = 12}});
+  const auto count_added_sockets = [&](size_t host_index, bool has_base_image) {
+    const std::string name = fmt::format("disk-{}", host_index);
+    fleet.create_disk(name, kImageSize, has_base_image);
+    SocketTable& sockets = fleet.hosts[host_index].get_node().get_sockets();
+    const size_t initial_count = sockets.get_socket_count();
+    EXPECT_OK(fleet.run(fleet.start_attach(name, fleet.hosts[host_index].get_name(), v1::AttachMode())));
+    fleet.simulation.run_for(1s);
+    return sockets.get_socket_count() - initial_count;
+  };
+  EXPECT_EQ(count_added_sockets(0, true), count_added_sockets(1, false));
+}
+
 struct HostResources {
   size_t socket_count = 0;
   // 0 under a sanitizer, whose allocator does not update mallinfo2.
