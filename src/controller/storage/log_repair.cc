@@ -113,6 +113,13 @@ Result<> LogRepair::check_learners_have_reported() const {
 Task<Result<wire::LogLayout>> LogRepair::get_durable_layout() {
   CO_RETURN_IF_ERROR(logs_.find_live_log(log_id_));
   wire::LogLayout layout = build_labeled_log_layout(inventory_, log_id_);
+  // With a second absent member, a quorum needs one of them, which may answer although its reports are lost.
+  if (const std::set<ServerId> offline_ids = list_offline_ids(inventory_, layout); offline_ids.size() == 1) {
+    const StorageServer& server = inventory_.servers.at(*offline_ids.begin());
+    if (server.state == v1::NODE_STATE_DOWN && server.reports.is_interrupted()) {
+      layout.add_silent_server_ids(server.get_id());
+    }
+  }
   co_await inventory_.sync();
   co_return layout;
 }

@@ -96,13 +96,14 @@ Result<> advance_offset(auto& request, const auto& response) {
 class ReplicaCaller {
  public:
   ReplicaCaller(rpc::ClientPool& pool, LogId log_id) : pool_(pool), log_id_(log_id) {}
-  // The replicas that it creates get the label and the generations of `log`.
+  // The replicas that it creates get the label and the generations of `log`. It skips log.silent_server_ids.
   ReplicaCaller(rpc::ClientPool& pool, const wire::LogLayout& log)
       : pool_(pool),
         log_id_(log.log_id()),
         label_(log.label()),
         generations_(log.member_generations()),
-        recovered_positions_(log.recovered_positions()) {}
+        recovered_positions_(log.recovered_positions()),
+        skipped_ids_(log.silent_server_ids().begin(), log.silent_server_ids().end()) {}
 
   // Calls to these servers fail at once, instead of after a timeout.
   void skip_servers(std::set<ServerId> server_ids) { skipped_ids_ = std::move(server_ids); }
