@@ -5,6 +5,34 @@
 #include "protocol/enum_names.h"
 
 namespace handoff::rollout {
+namespace {
+
+bool is_done_or_skipped(const v1::RolloutHost& host) {
+  return host.state() == v1::ROLLOUT_HOST_STATE_DONE || host.state() == v1::ROLLOUT_HOST_STATE_SKIPPED;
+}
+
+size_t get_wave_size(const v1::Rollout& rollout, std::string_view role) {
+  if (role == kHostRole) {
+    return rollout.wave_size();
+  }
+  return role == "storage" ? std::max(rollout.storage_wave_size(), 1U) : 1;
+}
+
+}  // namespace
+
+std::string_view get_role(const v1::RolloutHost& host) {
+  const size_t separator = host.name().find('/');
+  return separator == std::string::npos ? kHostRole : std::string_view(host.name()).substr(0, separator);
+}
+
+std::string get_node_name(const v1::RolloutHost& host) {
+  return host.name().substr(is_daemon(host) ? get_role(host).size() + 1 : 0);
+}
+
+std::string_view get_current_role(const v1::Rollout& rollout) {
+  const auto host = std::ranges::find_if_not(rollout.hosts(), is_done_or_skipped);
+  return host == rollout.hosts().end() ? kHostRole : get_role(*host);
+}
 
 bool is_out_of_service(const v1::RolloutHost& host) {
   return host.state() == v1::ROLLOUT_HOST_STATE_DRAINING ||
@@ -22,10 +50,11 @@ size_t count_hosts(const v1::Rollout& rollout, v1::RolloutHostState state) {
 }
 
 size_t get_slot_count(const v1::Rollout& rollout) {
-  const size_t tested_count = std::ranges::count_if(rollout.hosts(), [](const v1::RolloutHost& host) {
-    return host.state() == v1::ROLLOUT_HOST_STATE_DONE && !host.is_untested();
+  const std::string_view role = get_current_role(rollout);
+  const size_t tested_count = std::ranges::count_if(rollout.hosts(), [&](const v1::RolloutHost& host) {
+    return host.state() == v1::ROLLOUT_HOST_STATE_DONE && !host.is_untested() && get_role(host) == role;
   });
-  return std::min<size_t>(rollout.wave_size(), tested_count + 1);
+  return std::min(get_wave_size(rollout, role), tested_count + 1);
 }
 
 size_t count_free_slots(const v1::Rollout& rollout) {
@@ -46,13 +75,11 @@ bool has_remaining_work(const v1::Rollout& rollout) {
   return std::ranges::any_of(rollout.hosts(), is_in_progress) ||
          std::ranges::any_of(rollout.hosts(), &v1::RolloutHost::is_retry_requested) ||
          (find_stop_reason(rollout).empty() && count_free_slots(rollout) > 0 &&
-          count_hosts(rollout, v1::ROLLOUT_HOST_STATE_PENDING) > 0);
+          !list_pending_indexes(rollout, get_current_role(rollout)).empty());
 }
 
 bool is_completed(const v1::Rollout& rollout) {
-  return !rollout.is_cancelled() && std::ranges::all_of(rollout.hosts(), [](const v1::RolloutHost& host) {
-    return host.state() == v1::ROLLOUT_HOST_STATE_DONE || host.state() == v1::ROLLOUT_HOST_STATE_SKIPPED;
-  });
+  return !rollout.is_cancelled() && std::ranges::all_of(rollout.hosts(), is_done_or_skipped);
 }
 
 bool is_closed(const v1::Rollout& rollout) {
@@ -87,12 +114,13 @@ std::string format_progress(const v1::Rollout& rollout) {
   return text;
 }
 
-std::vector<int> list_pending_indexes(const v1::Rollout& rollout) {
+std::vector<int> list_pending_indexes(const v1::Rollout& rollout, std::string_view role) {
   std::vector<int> indexes;
   for (const bool is_deferred : {false, true}) {
     for (int index = 0; index < rollout.hosts_size(); ++index) {
       const v1::RolloutHost& host = rollout.hosts(index);
-      if (host.state() == v1::ROLLOUT_HOST_STATE_PENDING && host.is_deferred() == is_deferred) {
+      if (host.state() == v1::ROLLOUT_HOST_STATE_PENDING && host.is_deferred() == is_deferred &&
+          get_role(host) == role) {
         indexes.push_back(index);
       }
     }
@@ -102,12 +130,12 @@ std::vector<int> list_pending_indexes(const v1::Rollout& rollout) {
 
 std::vector<std::string> list_next_hosts(const v1::Rollout& rollout) {
   std::vector<std::string> names;
-  if (rollout.is_paused() || !find_stop_reason(rollout).empty()) {
+  if (rollout.is_paused() || !find_stop_reason(rollout).empty() || get_current_role(rollout) != kHostRole) {
     return names;
   }
   const size_t next_count = std::min<size_t>(
       rollout.wave_size(), get_slot_count(rollout) + std::ranges::count_if(rollout.hosts(), is_in_progress));
-  for (const int index : list_pending_indexes(rollout)) {
+  for (const int index : list_pending_indexes(rollout, kHostRole)) {
     if (names.size() < next_count) {
       names.push_back(rollout.hosts(index).name());
     }

@@ -9,12 +9,23 @@ namespace handoff::rollout {
 // The owner of every cordon that is not a rollout's.
 inline constexpr char kOperatorOwner[] = "operator";
 
+// A rollout completes the roles one after another. The others are those of v1::Node.
+inline constexpr std::string_view kHostRole = "host";
+std::string_view get_role(const v1::RolloutHost& host);
+// Returns the name without the role.
+std::string get_node_name(const v1::RolloutHost& host);
+// Whether the entry is that of a storage server, a controller or an etcd member.
+inline bool is_daemon(const v1::RolloutHost& host) { return get_role(host) != kHostRole; }
+// Returns the role of the first entry that is neither done nor skipped.
+std::string_view get_current_role(const v1::Rollout& rollout);
+
 // True while the host is draining, executing or waiting for health.
 bool is_out_of_service(const v1::RolloutHost& host);
 // Also true while it is soaking or unhealthy.
 bool is_in_progress(const v1::RolloutHost& host);
 size_t count_hosts(const v1::Rollout& rollout, v1::RolloutHostState state);
-// Returns how many hosts may be in progress or failed: one more than have soaked, and at most wave_size.
+// Returns how many hosts may be in progress or failed: one more than have soaked in the current role, and at
+// most its wave size.
 size_t get_slot_count(const v1::Rollout& rollout);
 // Returns how many more hosts may leave service.
 size_t count_free_slots(const v1::Rollout& rollout);
@@ -32,8 +43,8 @@ std::string get_state_name(const v1::Rollout& rollout);
 // For example "3/8 done, 2 draining, 1 failed".
 std::string format_progress(const v1::Rollout& rollout);
 
-// Returns the indexes of the pending hosts, in the order in which they start.
-std::vector<int> list_pending_indexes(const v1::Rollout& rollout);
+// Returns the indexes of the pending entries of `role`, in the order in which they start.
+std::vector<int> list_pending_indexes(const v1::Rollout& rollout, std::string_view role);
 // Returns the names of the hosts that start when those in progress are done, and of those that are starting.
 std::vector<std::string> list_next_hosts(const v1::Rollout& rollout);
 

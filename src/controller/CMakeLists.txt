@@ -1,3 +1,3 @@
 handoff_add_subdirectories(.)
 handoff_add_library(handoff_controller handoff_controller_handlers handoff_security)
-handoff_add_program(handoff-controller handoff_controller handoff_controller_etcd handoff_controller_grpc handoff_daemon)
+handoff_add_program(handoff-controller handoff_controller handoff_controller_etcd handoff_controller_grpc handoff_daemon handoff_process)

@@ -260,7 +260,7 @@ Task<Result<wire::MigrationStatus>> Controller::handle_external_migration(
 Task<> Controller::campaign_forever(std::string advertised_address) {
   std::string previous_message;
   while (true) {
-    election_.emplace(store_, options_.name, advertised_address);
+    election_.emplace(store_, options_.name, advertised_address, options_.process_description);
     Result<> result = co_await election_->acquire_leadership(term_count_ == 0);
     if (result) {
       ++term_count_;

@@ -1,9 +1,13 @@
 #include <grpc/support/log.h>
 
 #include "api/channel.h"
+#include "api/node.pb.h"
 #include "base/common/log.h"
 #include "base/common/names.h"
+#include "base/common/version.h"
 #include "base/daemon/daemon.h"
+#include "base/process/process_handle.h"
+#include "base/uring/socket_address.h"
 #include "controller/controller.h"
 #include "controller/etcd/etcd_store.h"
 #include "controller/grpc/api_server.h"
@@ -17,12 +21,23 @@ struct ProgramOptions {
   ControllerOptions controller;
 };
 
+Result<std::string> describe_process(Runtime& runtime) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> addresses, uring::list_interface_addresses());
+  v1::Node node;
+  node.set_version(get_software_version());
+  node.set_boot_id(uring::read_boot_id());
+  node.set_incarnation(runtime.generate_random());
+  node.mutable_machine_addresses()->Assign(addresses.begin(), addresses.end());
+  return node.SerializeAsString();
+}
+
 Task<Result<>> run_controller(const ProgramOptions& options, daemon::Context& context) {
   const daemon::CommonOptions& common = context.get_options();
   Runtime& runtime = *context.get_runtimes().front();
   CO_ASSIGN_OR_RETURN(const auto store, connect_to_etcd(runtime, options.etcd_endpoints, common.tls));
   ControllerOptions controller_options = options.controller;
   controller_options.name = common.name;
+  CO_ASSIGN_OR_RETURN(controller_options.process_description, describe_process(runtime));
   controller_options.get_certificate_expiry_time_ns = [&context] {
     return context.get_certificate_expiry_time_ns();
   };

@@ -2,6 +2,7 @@
 
 #include "base/common/log.h"
 #include "base/common/units.h"
+#include "base/common/version.h"
 #include "base/io/combinators.h"
 #include "host/host_metrics.h"
 #include "host/requests/control_requests.h"
@@ -85,6 +86,7 @@ Host::Host(const std::vector<Runtime*>& runtimes, HostOptions options)
   identity_.set_boot_id(options_.boot_id);
   identity_.set_incarnation(runtimes[0]->generate_random());
   identity_.set_checks_generations(true);
+  identity_.set_software_version(get_software_version());
   // None, until start has read them.
   identity_.mutable_predecessors();
   identity_.mutable_labels()->insert(options_.labels.begin(), options_.labels.end());

@@ -2,4 +2,4 @@ handoff_add_subdirectories(.)
 
 handoff_add_library(handoff_storage handoff_emulation handoff_engine handoff_protocol handoff_flow handoff_rpc handoff_uring)
 handoff_add_protobuf_sources(handoff_storage)
-handoff_add_program(handoff-storage handoff_storage handoff_daemon)
+handoff_add_program(handoff-storage handoff_storage handoff_daemon handoff_process)

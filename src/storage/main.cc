@@ -3,6 +3,8 @@
 #include "base/common/names.h"
 #include "base/daemon/daemon.h"
 #include "base/io/race.h"
+#include "base/process/process_handle.h"
+#include "base/uring/socket_address.h"
 #include "storage/engine/index/rocksdb_store.h"
 #include "storage/identity/machine_name.h"
 #include "storage/server.h"
@@ -26,6 +28,8 @@ Task<Result<>> run_server(daemon::Context& context, ServerOptions options) {
   options.platform = common.platform;
   options.get_certificate_expiry_time_ns = [&context] { return context.get_certificate_expiry_time_ns(); };
   options.machine = read_machine_name();
+  options.boot_id = uring::read_boot_id();
+  CO_ASSIGN_OR_RETURN(options.machine_addresses, uring::list_interface_addresses());
   options.data_directory = common.data_directory;
   options.link_bytes_per_second = common.get_link_speed();
   options.listen_address = common.listen_address;

@@ -4,6 +4,7 @@
 
 #include "base/common/log.h"
 #include "base/common/names.h"
+#include "base/common/version.h"
 #include "base/io/combinators.h"
 #include "protocol/cluster_id.h"
 #include "protocol/limits.h"
@@ -158,6 +159,10 @@ wire::StorageStatus Server::build_status(std::span<const ShardReport> reports) c
   status.set_incarnation(incarnation_);
   status.set_failure_domain(options_.failure_domain.empty() ? options_.machine : options_.failure_domain);
   status.set_machine(options_.machine);
+  status.set_software_version(get_software_version());
+  status.set_boot_id(options_.boot_id);
+  status.mutable_machine_addresses()->Assign(options_.machine_addresses.begin(),
+                                             options_.machine_addresses.end());
   status.set_platform(options_.platform);
   status.set_certificate_expiry_time_ns(options_.get_certificate_expiry_time_ns());
   status.set_link_bytes_per_second(options_.link_bytes_per_second);

@@ -42,6 +42,9 @@ struct ServerOptions {
   DirectoryCheck check_data_directory;
   // Without it, a restart of the process counts as a reboot.
   BootRecordOpener open_boot_record;
+  // See wire::StorageStatus.
+  std::string boot_id{};
+  std::vector<std::string> machine_addresses{};
   std::function<int64_t()> get_certificate_expiry_time_ns = [] { return 0; };
 };
 

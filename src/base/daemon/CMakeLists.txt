@@ -1,6 +1,5 @@
 handoff_add_library(handoff_daemon handoff_config handoff_emulation handoff_protocol handoff_runtime)
 target_link_libraries(handoff_daemon PRIVATE CLI11::CLI11 protobuf::libprotobuf prometheus-cpp::core PkgConfig::httplib)
-set_source_files_properties(command_line.cc PROPERTIES COMPILE_DEFINITIONS HANDOFF_VERSION="${PROJECT_VERSION}")
 # journal/decisions/data-path-tuning.md compares the allocators. A sanitizer has its own.
 if(NOT HANDOFF_SANITIZE)
   target_link_libraries(handoff_daemon PRIVATE PkgConfig::tcmalloc)

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/common/version.h"
 #include "base/config/document.h"
 
 namespace handoff::daemon {
@@ -51,7 +52,7 @@ Result<CommandLine> parse_command_line(int argc, const char* const* argv, const 
   CLI::App parser(definition.description, definition.program_name);
   parser.get_formatter()->column_width(kHelpColumnWidth);
   parser.footer("Example:\n  " + definition.example);
-  parser.set_version_flag("--version", definition.program_name + " " HANDOFF_VERSION "\n");
+  parser.set_version_flag("--version", definition.program_name + " " + get_software_version() + "\n");
   CLI::Option* config_flag = parser.add_option("--config")->type_name("FILE");
   config_flag->description("TOML file of these options, with '_' for '-'; flags take precedence");
   declare_flags(parser, option_set);

@@ -97,6 +97,10 @@ inline constexpr Method<v1::SetVmAntiAffinityRequest, v1::Vm> kSetVmAntiAffinity
 inline constexpr Method<v1::StartVmRequest, v1::Vm> kStartVm{{"StartVm", Retry::kNever, 5min}};
 inline constexpr Method<v1::NameRequest, v1::Vm> kStopVm{{"StopVm", Retry::kIdempotentChange, 1h}};
 inline constexpr Method<v1::NameRequest, v1::Vm> kShutDownVm{{"ShutDownVm", Retry::kIdempotentChange}};
+inline constexpr Method<wire::Empty, wire::Empty> kMarkRunningVms{
+    {"MarkRunningVms", Retry::kIdempotentChange, 5min}};
+inline constexpr Method<v1::UnmarkVmsRequest, wire::Empty> kUnmarkVms{
+    {"UnmarkVms", Retry::kIdempotentChange, 5min}};
 inline constexpr Method<v1::DeleteVmRequest, wire::Empty> kDeleteVm{{"DeleteVm", Retry::kNever, 1h}};
 inline constexpr Method<v1::ReadConsoleRequest, wire::ReadConsoleResponse> kReadConsole{
     {"ReadConsole", Retry::kOnFailover}};

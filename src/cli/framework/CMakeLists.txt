@@ -1,3 +1,2 @@
 handoff_add_library(handoff_cli_framework handoff_cluster handoff_report)
 target_link_libraries(handoff_cli_framework PRIVATE CLI11::CLI11)
-set_source_files_properties(command_line.cc PROPERTIES COMPILE_DEFINITIONS HANDOFF_VERSION="${PROJECT_VERSION}")

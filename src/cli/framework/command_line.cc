@@ -3,6 +3,8 @@
 #include <CLI/CLI.hpp>
 #include <span>
 
+#include "base/common/version.h"
+
 namespace handoff::cli {
 namespace {
 
@@ -98,7 +100,7 @@ class CommandLine {
       : words_(words), is_json_(has_json_flag(words)) {
     root_.get_formatter()->column_width(kHelpColumnWidth);
     root_.fallthrough()->require_subcommand(0, 1);
-    root_.set_version_flag("--version", HANDOFF_VERSION, "Print the version and exit");
+    root_.set_version_flag("--version", get_software_version(), "Print the version and exit");
     root_.add_option("--config", config_path_, "Client config file (default: $HANDOFF_CONFIG)")
         ->type_name("FILE")
         ->take_last();
@@ -117,8 +119,9 @@ class CommandLine {
     } catch (const CLI::CallForHelp&) {
       return print_output(Output().set_field("help", root_.help()).set_text(root_.help()));
     } catch (const CLI::CallForVersion&) {
-      return print_output(
-          Output().set_field("version", HANDOFF_VERSION).set_text("handoff " HANDOFF_VERSION "\n"));
+      return print_output(Output()
+                              .set_field("version", get_software_version())
+                              .set_text(fmt::format("handoff {}\n", get_software_version())));
     } catch (const CLI::ParseError& error) {
       return report_usage_error(error.what());
     }

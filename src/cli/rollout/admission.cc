@@ -8,7 +8,7 @@ namespace handoff::rollout {
 namespace {
 
 v1::RolloutHost* find_next_host(v1::Rollout& rollout) {
-  const std::vector<int> indexes = list_pending_indexes(rollout);
+  const std::vector<int> indexes = list_pending_indexes(rollout, get_current_role(rollout));
   return indexes.empty() ? nullptr : rollout.mutable_hosts(indexes.front());
 }
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/uring/socket_address.h"
+#include "cli/rollout/store.h"
 
 namespace handoff::rollout {
 namespace {
@@ -132,7 +133,7 @@ Result<> add_rebooting_nodes(RolloutStep& step, const v1::Rollout& rollout, Name
 // Returns `nodes`, and those of all hosts whose command may have started.
 Result<NameSet> list_rebooting_nodes(RolloutStep& step, NameSet nodes) {
   RETURN_IF_ERROR(add_rebooting_nodes(step, step.rollout, nodes));
-  ASSIGN_OR_RETURN(const v1::RolloutList list, step.client.list_all(client::kListRollouts));
+  ASSIGN_OR_RETURN(const v1::RolloutList list, list_unfinished_rollouts(step.client));
   for (const v1::Rollout& other : list.rollouts()) {
     if (other.name() != step.rollout.name() && !is_closed(other)) {
       RETURN_IF_ERROR(add_rebooting_nodes(step, other, nodes));

@@ -6,6 +6,7 @@
 #include "base/common/log.h"
 #include "cli/client/atomic_file.h"
 #include "cli/rollout/record.h"
+#include "cli/rollout/store.h"
 #include "protocol/enum_names.h"
 
 namespace handoff::rollout {
@@ -63,7 +64,7 @@ void serve_rollouts(const client::ApiClient& client, const std::string& log_dire
   for (; check_interrupt(); std::this_thread::sleep_for(kListInterval)) {
     std::erase_if(runners,
                   [](const auto& entry) { return entry.second.wait_for(0s) == std::future_status::ready; });
-    const Result<v1::RolloutList> list = client.list_all(client::kListRollouts);
+    const Result<v1::RolloutList> list = list_unfinished_rollouts(client);
     if (!list) {
       log_warning("cannot list the rollouts: error={:?}", list.error().message);
       continue;
@@ -71,7 +72,12 @@ void serve_rollouts(const client::ApiClient& client, const std::string& log_dire
     for (const v1::Rollout& record : list->rollouts()) {
       if (record.uses_service() && has_remaining_work(record) && record.lease_remaining_ns() == 0 &&
           !runners.contains(record.name())) {
-        runners[record.name()] = std::async(std::launch::async, serve_and_log, record);
+        try {
+          runners.emplace(record.name(), std::async(std::launch::async, serve_and_log, record));
+        } catch (const std::system_error& error) {
+          log_warning("cannot start a thread, and will retry: rollout={} error={:?}", record.name(),
+                      error.what());
+        }
       }
     }
   }

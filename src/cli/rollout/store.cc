@@ -37,6 +37,12 @@ Result<v1::Rollout> load_rollout(const client::ApiClient& client, const std::str
   return client.call(client::kGetRollout, client::make_name_request(name));
 }
 
+Result<v1::RolloutList> list_unfinished_rollouts(const client::ApiClient& client) {
+  v1::ListRequest request;
+  request.set_only_unfinished(true);
+  return client.list_all(client::kListRollouts, request);
+}
+
 Result<std::string> find_default_rollout(const client::ApiClient& client) {
   ASSIGN_OR_RETURN(const v1::RolloutList list, client.list_all(client::kListRollouts));
   if (list.rollouts().empty()) {

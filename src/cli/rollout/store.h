@@ -10,6 +10,8 @@ namespace handoff::rollout {
 
 // Returns the name of the only rollout that is not closed, or of the latest if all are closed.
 Result<std::string> find_default_rollout(const client::ApiClient& client);
+// A controller of version 0.2 also returns the closed ones.
+Result<v1::RolloutList> list_unfinished_rollouts(const client::ApiClient& client);
 Result<v1::Rollout> load_rollout(const client::ApiClient& client, const std::string& name);
 // Returns kStaleEpoch if the stored revision differs. A lease_duration of 0 leaves the lease unchanged.
 Result<v1::Rollout> save_rollout(const client::ApiClient& client, const v1::Rollout& rollout,

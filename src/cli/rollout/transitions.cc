@@ -22,30 +22,6 @@ Result<bool> check_drain_start(RolloutStep& step, v1::RolloutHost& host) {
   return host.reason().empty();
 }
 
-// A VM stays on a host that is done, or that the rollout does not cover. On a pending host it moves again,
-// and the later that is, the more likely a done host has capacity for it.
-void add_destination_preferences(const RolloutStep& step, v1::DrainRequest& request) {
-  std::map<std::string, v1::RolloutHostState> states;
-  for (const v1::RolloutHost& host : step.rollout.hosts()) {
-    states[host.name()] = host.state();
-  }
-  // The operator's own preferences take precedence over hosts that the rollout does not cover.
-  const bool prefers_uncovered_hosts = request.preferred_destinations().empty();
-  for (const auto& [name, host] : step.reported_hosts) {
-    // A host that was deleted has an entry without a name.
-    if (!host.name().empty() &&
-        (states.contains(name) ? states.at(name) == v1::ROLLOUT_HOST_STATE_DONE : prefers_uncovered_hosts)) {
-      request.add_preferred_destinations(name);
-    }
-  }
-  for (const int index : list_pending_indexes(step.rollout)) {
-    const auto host = step.reported_hosts.find(step.rollout.hosts(index).name());
-    if (host != step.reported_hosts.end() && !host->second.name().empty()) {
-      request.add_avoided_destinations(host->first);
-    }
-  }
-}
-
 // Each host has its own drain, which ends, fails and is cancelled independently.
 Result<> start_drain(RolloutStep& step, v1::RolloutHost& host) {
   ASSIGN_OR_RETURN(const bool may_start, check_drain_start(step, host));
@@ -55,7 +31,6 @@ Result<> start_drain(RolloutStep& step, v1::RolloutHost& host) {
   v1::DrainRequest request = step.rollout.drain_options();
   request.add_hosts(host.name());
   request.set_rollout(step.rollout.name());
-  add_destination_preferences(step, request);
   const Result<v1::Drain> drain = step.client.call(client::kStartDrain, request);
   if (!drain &&
       (drain.error().code == ErrorCode::kFailedPrecondition || drain.error().code == ErrorCode::kNotFound)) {

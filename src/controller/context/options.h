@@ -9,6 +9,8 @@ namespace handoff::controller {
 
 struct ControllerOptions {
   std::string name;
+  // A serialized v1::Node with the fields that describe the process and its machine.
+  std::string process_description{};
   std::function<int64_t()> get_certificate_expiry_time_ns = [] { return 0; };
   // No storage server has belonged to the cluster yet, so its creation waits for none.
   bool is_new_cluster = false;

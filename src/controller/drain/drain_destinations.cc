@@ -1,7 +1,5 @@
 #include "controller/drain/drain_destinations.h"
 
-#include "controller/drain/drain_report.h"
-
 namespace handoff::controller {
 namespace {
 
@@ -14,9 +12,8 @@ DrainDestinations::DrainDestinations(Inventory& inventory, SharedReservations& r
                                      const v1::DrainRequest& request)
     : hosts_(inventory.hosts),
       reservations_(reservations),
-      policy_(make_placement_policy(request)),
-      is_part_of_rollout_(!request.rollout().empty()),
-      selector_(inventory.hosts, inventory.watch_hosts(), policy_) {}
+      ranking_(reservations.rankings.share_ranking(inventory, request)),
+      is_part_of_rollout_(!request.rollout().empty()) {}
 
 Result<std::shared_ptr<Host>> DrainDestinations::select_host(const Group& group, PlacementHints hints,
                                                              TimePoint& wake_time) {
@@ -24,7 +21,7 @@ Result<std::shared_ptr<Host>> DrainDestinations::select_host(const Group& group,
     return reservations_.capacity.has_unreserved_capacity(host, group);
   };
   const ResourceRequest demand = get_migration_demand(hosts_, group);
-  auto host = selector_.select_host(demand, hints);
+  auto host = ranking_->get_selector().select_host(demand, hints);
   if (host || host.error().code != ErrorCode::kLimitExceeded) {
     reservations_.is_outdated |= !host;
     wait_start_time_.reset();
@@ -39,9 +36,9 @@ Result<std::shared_ptr<Host>> DrainDestinations::select_host(const Group& group,
   hints.skips_busy_preferred_hosts = !is_part_of_rollout_;
   // Other drains must not stop this one completely. An explicit limit is also max_total, so it still holds.
   if (migration_count_ == 0) {
-    hints.incoming_limit = {policy_.incoming_limit.max_total, 2 * policy_.incoming_limit.max_busy};
+    hints.incoming_limit = {get_policy().incoming_limit.max_total, 2 * get_policy().incoming_limit.max_busy};
   }
-  return selector_.select_host(demand, hints);
+  return ranking_->get_selector().select_host(demand, hints);
 }
 
 void DrainDestinations::record_start(const Group& group) {

@@ -1,15 +1,16 @@
 #pragma once
 
+#include "controller/drain/destination_ranking.h"
 #include "controller/placement/capacity_reservations.h"
-#include "controller/state/inventory.h"
 
 namespace handoff::controller {
 
-// The capacity reservations of all drains.
+// The capacity reservations and the rankings of all drains.
 struct SharedReservations {
   CapacityReservations capacity;
   // A VM lacks a reservation that it may need.
   bool is_outdated = false;
+  DestinationRankings rankings;
 };
 
 // Chooses the destinations of one drain's migrations.
@@ -17,7 +18,7 @@ class DrainDestinations {
  public:
   DrainDestinations(Inventory& inventory, SharedReservations& reservations, const v1::DrainRequest& request);
 
-  const PlacementPolicy& get_policy() const { return policy_; }
+  const PlacementPolicy& get_policy() const { return ranking_->get_policy(); }
   bool has_reservation(const Group& group) const { return reservations_.capacity.has_reservation(group); }
 
   // Fails like HostSelector::select_host. With kLimitExceeded, it lowers wake_time to the time at which a
@@ -29,9 +30,8 @@ class DrainDestinations {
  private:
   const HostMap& hosts_;
   SharedReservations& reservations_;
-  PlacementPolicy policy_;
+  std::shared_ptr<DestinationRanking> ranking_;
   bool is_part_of_rollout_;
-  HostSelector selector_;
   size_t migration_count_ = 0;
   // Since when the best destination has had no free slot.
   std::optional<TimePoint> wait_start_time_;

@@ -118,6 +118,15 @@ void add_rollout_metrics(const LeadershipTerm& term, MetricsSnapshot& metrics) {
 
 }  // namespace
 
+void add_vm_counts(const LeadershipTerm& term, v1::ClusterStatus& status) {
+  for (const auto& [name, group] : term.inventory.vms) {
+    const char* const cause = find_outage_cause(term, *group);
+    const bool is_down = cause != nullptr && std::string_view(cause) != "guest";
+    status.set_down_vm_count(status.down_vm_count() + (is_down ? 1 : 0));
+    status.set_marked_vm_count(status.marked_vm_count() + (group->record.is_marked_for_start() ? 1 : 0));
+  }
+}
+
 void add_alert_metrics(const LeadershipTerm& term, MetricsSnapshot& metrics) {
   add_host_metrics(term, metrics);
   add_vm_metrics(term, metrics);

@@ -1,3 +1,4 @@
+#include "controller/handlers/alert_metrics.h"
 #include "controller/handlers/cluster_summary.h"
 #include "controller/handlers/handler_support.h"
 
@@ -10,6 +11,9 @@ constexpr Duration kScanTimeout = 2s;
 void add_members(v1::ClusterStatus& status, const char* role, const std::vector<StoreMember>& members) {
   for (const StoreMember& member : members) {
     v1::Node& node = *status.add_nodes();
+    if (!node.ParseFromString(member.description.value_or(""))) {
+      node.Clear();
+    }
     node.set_name(member.name);
     node.set_role(role);
     node.set_state(member.is_up ? v1::NODE_STATE_UP : v1::NODE_STATE_DOWN);
@@ -33,6 +37,7 @@ Task<Result<v1::ClusterStatus>> get_cluster_status(LeadershipTerm& term, const w
   }
   co_await term.scanner.wait_for_invalidated_listings(get_time() + kScanTimeout);
   status.MergeFrom(summarize_cluster(term));
+  add_vm_counts(term, status);
   co_return status;
 }
 

@@ -21,6 +21,13 @@ void add_node(v1::ClusterStatus& status, const char* role, const auto& descripto
   node.set_zone(descriptor.zone());
 }
 
+void describe_process(const wire::StorageStatus& report, v1::Node& node) {
+  node.set_version(report.software_version());
+  node.set_boot_id(report.boot_id());
+  node.set_incarnation(report.incarnation());
+  *node.mutable_machine_addresses() = report.machine_addresses();
+}
+
 const char* get_cause_label(HostHealth::Cause cause) {
   switch (cause) {
     case HostHealth::Cause::kNone:
@@ -85,6 +92,7 @@ v1::ClusterStatus summarize_cluster(const LeadershipTerm& term) {
   for (const auto& [name, server] : inventory.list_visible_servers()) {
     if (!server->record.is_superseded()) {
       add_node(status, "storage", server->get_descriptor(), server->state);
+      describe_process(server->record.status(), *status.mutable_nodes()->rbegin());
       status.mutable_nodes()->rbegin()->set_certificate_expiry_time_ns(
           server->record.status().certificate_expiry_time_ns());
       status.mutable_nodes()->rbegin()->set_platform(wire::get_enum_name(server->record.status().platform()));
@@ -100,6 +108,8 @@ v1::ClusterStatus summarize_cluster(const LeadershipTerm& term) {
   }
   for (const auto& [name, host] : inventory.hosts) {
     add_node(status, "host", host->record, host->state);
+    status.mutable_nodes()->rbegin()->set_version(host->software_version);
+    status.mutable_nodes()->rbegin()->set_boot_id(host->boot_id);
     status.mutable_nodes()->rbegin()->set_reason(host->describe_state());
     status.mutable_nodes()->rbegin()->set_certificate_expiry_time_ns(host->certificate_expiry_time_ns);
     status.mutable_nodes()->rbegin()->set_platform(host->platform ? wire::get_enum_name(*host->platform)

@@ -9,6 +9,7 @@ v1::Host describe_host(const Host& host) {
   description.set_name(host.get_name());
   description.set_address(host.record.address());
   description.set_state(host.state);
+  description.set_version(host.software_version);
   description.set_reason(host.describe_state());
   description.set_is_cordoned(host.record.is_cordoned());
   *description.mutable_cordon_owners() = host.record.cordon_owners();

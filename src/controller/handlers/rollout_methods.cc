@@ -10,10 +10,17 @@ namespace {
 
 constexpr Duration kMaxLeaseDuration = 1h;
 constexpr size_t kMaxRolloutCount = 1000;
+// Only a new rollout can exceed this. No limit applies to the sum of its hosts' records, which grow.
+constexpr size_t kMaxHostCount = 10'000;
+constexpr size_t kMaxHostRecordSize = 256 * kKiB;
+
+uint64_t get_lease_remaining_ns(const Rollout& rollout) {
+  return std::max<Duration>(0s, rollout.lease_expiry_time - get_time()).count();
+}
 
 v1::Rollout describe_rollout(const Rollout& rollout) {
   v1::Rollout description = rollout.record;
-  description.set_lease_remaining_ns(std::max<Duration>(0s, rollout.lease_expiry_time - get_time()).count());
+  description.set_lease_remaining_ns(get_lease_remaining_ns(rollout));
   return description;
 }
 
@@ -27,6 +34,16 @@ Result<> check_lease_has_expired(const Rollout& rollout) {
   return {};
 }
 
+Result<> check_record_sizes(const v1::Rollout& update) {
+  RETURN_IF_ERROR(check_limit("host_count", update.hosts_size(), kMaxHostCount, ErrorCode::kLimitExceeded));
+  size_t size = update.ByteSizeLong();
+  for (const v1::RolloutHost& host : update.hosts()) {
+    RETURN_IF_ERROR(check_message_size(host, kMaxHostRecordSize));
+    size -= host.ByteSizeLong();
+  }
+  return check_limit("the size of the rollout without its hosts", size, kMiB, ErrorCode::kLimitExceeded);
+}
+
 Result<> check_update(const Rollout& current, const v1::Rollout& update) {
   if (update.revision() != current.record.revision()) {
     return make_error(ErrorCode::kStaleEpoch, "rollout {} has changed: revision={} expected_revision={}",
@@ -34,6 +51,10 @@ Result<> check_update(const Rollout& current, const v1::Rollout& update) {
   }
   if (current.record.is_cancelled() && !update.is_cancelled()) {
     return make_error(ErrorCode::kFailedPrecondition, "rollout {} is cancelled", update.name());
+  }
+  if (current.record.revision() != 0 && update.hosts_size() != current.record.hosts_size()) {
+    return make_error(ErrorCode::kInvalidArgument, "rollout {} cannot change its host_count from {} to {}",
+                      update.name(), current.record.hosts_size(), update.hosts_size());
   }
   const bool has_new_runner = !update.runner().empty() && update.runner() != current.record.runner();
   return has_new_runner ? check_lease_has_expired(current) : Result<>();
@@ -69,7 +90,7 @@ Result<v1::Rollout> put_rollout(LeadershipTerm& term, const v1::PutRolloutReques
   if (update.name() == kOperatorOwner) {
     return make_error(ErrorCode::kInvalidArgument, "the rollout name {} is reserved", kOperatorOwner);
   }
-  RETURN_IF_ERROR(check_message_size(update, kMiB));
+  RETURN_IF_ERROR(check_record_sizes(update));
   RETURN_IF_ERROR(check_limit("lease_duration_ns", request.lease_duration_ns(), kMaxLeaseDuration.count()));
   auto& rollouts = term.inventory.rollouts;
   const bool is_new = !rollouts.contains(update.name());
@@ -98,21 +119,21 @@ Result<v1::Rollout> put_rollout(LeadershipTerm& term, const v1::PutRolloutReques
   }
   // A failover after any prefix of these writes leaves a state that restore_cordon_owners completes.
   release_rollout_cordons(term.inventory, rollout.record, update);
-  {
-    const auto record = term.inventory.edit_record(rollout);
-    *record = update;
-    record->set_requested_by(requested_by);
-    record->set_revision(update.revision() + 1);
-    *record = describe_rollout(rollout);
-  }
+  v1::Rollout next = update;
+  next.set_requested_by(requested_by);
+  next.set_revision(update.revision() + 1);
+  next.set_lease_remaining_ns(get_lease_remaining_ns(rollout));
+  term.inventory.store_rollout(std::move(next));
   add_rollout_cordons(term.inventory, rollout.record);
   return rollout.record;
 }
 
 Result<v1::RolloutList> list_rollouts(LeadershipTerm& term, const v1::ListRequest& request) {
   v1::RolloutList list;
-  fill_page(term.inventory.rollouts, request.page_token(), list,
-            [&](const Rollout& rollout) { return &(*list.add_rollouts() = describe_rollout(rollout)); });
+  fill_page(term.inventory.rollouts, request.page_token(), list, [&](const Rollout& rollout) {
+    const bool is_match = !request.only_unfinished() || !rollout::is_closed(rollout.record);
+    return is_match ? &(*list.add_rollouts() = describe_rollout(rollout)) : nullptr;
+  });
   return list;
 }
 

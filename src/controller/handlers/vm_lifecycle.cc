@@ -129,6 +129,7 @@ v1::Vm describe_vm(const LeadershipTerm& term, const Group& group) {
     description.set_state(v1::VM_STATE_UNKNOWN);
     description.set_reason(confirmation.error().message);
   }
+  description.set_is_marked_for_start(record.is_marked_for_start());
   description.set_last_crash(record.last_crash());
   description.set_create_time_ns(record.create_time_ns());
   return description;

@@ -28,10 +28,19 @@ Task<Result<v1::Vm>> create_vm(LeadershipTerm& term, const v1::CreateVmRequest& 
 Result<v1::VmList> list_vms(LeadershipTerm& term, const v1::ListRequest& request) {
   RETURN_IF_ERROR(check_host_filter(term, request));
   v1::VmList list;
-  fill_page(term.inventory.vms, request.page_token(), list, [&](const auto& group) {
-    const bool is_match = request.host().empty() || get_attached_host(group->record) == request.host();
-    return is_match ? &(*list.add_vms() = describe_vm(term, *group)) : nullptr;
-  });
+  const auto add_vm = [&](const auto& group) { return &(*list.add_vms() = describe_vm(term, *group)); };
+  if (request.host().empty()) {
+    fill_page(term.inventory.vms, request.page_token(), list, add_vm);
+    return list;
+  }
+  std::map<std::string, const Group*> host_vms;
+  for (const GroupId group_id : term.inventory.hosts.at(request.host())->group_ids) {
+    const Group& group = *term.inventory.groups.at(group_id);
+    if (group.record.has_vm() && get_attached_host(group.record) == request.host()) {
+      host_vms[group.get_name()] = &group;
+    }
+  }
+  fill_page(host_vms, request.page_token(), list, add_vm);
   return list;
 }
 
@@ -197,6 +206,31 @@ Task<Result<v1::Vm>> shut_down_vm(LeadershipTerm& term, const v1::NameRequest& r
   }
 }
 
+// `is_selected` says which of the VMs without that value receive it.
+Task<Result<wire::Empty>> set_start_marks(Inventory& inventory, bool is_marked,
+                                          std::function<bool(const stored::Group&)> is_selected) {
+  RecordPacer pacer;
+  for (auto entry = inventory.vms.begin(); entry != inventory.vms.end();) {
+    const auto [name, group] = *entry;
+    if (group->record.is_marked_for_start() != is_marked && is_selected(group->record)) {
+      inventory.edit_record(*group)->set_is_marked_for_start(is_marked);
+    }
+    co_await pacer.count_record();
+    entry = inventory.vms.upper_bound(name);
+  }
+  co_return wire::Empty();
+}
+
+Task<Result<wire::Empty>> mark_running_vms(LeadershipTerm& term, const wire::Empty& /*request*/) {
+  return set_start_marks(term.inventory, true, &stored::Group::should_run);
+}
+
+Task<Result<wire::Empty>> unmark_vms(LeadershipTerm& term, const v1::UnmarkVmsRequest& request) {
+  return set_start_marks(term.inventory, false, [&request](const stored::Group& record) {
+    return record.should_run() || request.includes_stopped_vms();
+  });
+}
+
 // Whether the recorded owner may lack a guest that continues to run.
 bool is_guest_in_transition(const LeadershipTerm& term, const Group& group) {
   const auto owner = term.inventory.find_host(group.record.owner().host());
@@ -239,6 +273,8 @@ void add_vm_methods(ApiRouter& router) {
   router.add_method("StartVm", start_vm);
   router.add_method("StopVm", stop_vm);
   router.add_method("ShutDownVm", shut_down_vm);
+  router.add_method("MarkRunningVms", mark_running_vms);
+  router.add_method("UnmarkVms", unmark_vms);
   router.add_method("DeleteVm", delete_vm);
   router.add_method("ReadConsole", read_console);
 }

@@ -257,6 +257,8 @@ void HostRegistry::update_host(Host& host, const wire::HostStatus& status) {
   base_read_bytes_ +=
       host.base_reads.record_value(status.cache().base_storage_read_bytes(), status.incarnation());
   host.certificate_expiry_time_ns = status.certificate_expiry_time_ns();
+  host.software_version = status.software_version();
+  host.boot_id = status.boot_id();
   host.cache = status.cache();
   context_.inventory.record_group_loads(status);
   host.writeback.record_value(status.cache().storage_write_bytes(), status.incarnation());

@@ -35,7 +35,7 @@ Task<Result<>> LeaderElection::acquire_leadership(bool replaces_own_name) {
   const Transaction registration{kAbsentKey,
                                  std::nullopt,
                                  {{std::string(kControllerPrefix) + name_, address_, lease_id_},
-                                  {std::string(kCatalogReaderPrefix) + name_, "", lease_id_}}};
+                                  {std::string(kCatalogReaderPrefix) + name_, description_, lease_id_}}};
   CO_RETURN_IF_ERROR(co_await store_.commit(registration));
   CO_RETURN_IF_ERROR(co_await wait_for_controller_upgrades());
 
@@ -62,11 +62,8 @@ Task<Result<>> LeaderElection::wait_for_controller_upgrades() {
       co_return {};
     }
     CO_ASSIGN_OR_RETURN(const auto controllers, co_await list_controllers());
-    CO_ASSIGN_OR_RETURN(const auto readers, co_await read_prefix(store_, std::string(kCatalogReaderPrefix)));
-    const auto old_controller = std::ranges::find_if(controllers, [&](const StoreMember& controller) {
-      return std::ranges::count(readers, std::string(kCatalogReaderPrefix) + controller.name, &Entry::key) ==
-             0;
-    });
+    const auto old_controller = std::ranges::find_if(
+        controllers, [](const StoreMember& controller) { return !controller.description; });
     if (old_controller == controllers.end()) {
       co_return {};
     }
@@ -128,10 +125,15 @@ Task<Result<>> LeaderElection::commit_as_leader(std::vector<Mutation> mutations)
 
 Task<Result<std::vector<StoreMember>>> LeaderElection::list_controllers() {
   CO_ASSIGN_OR_RETURN(const auto entries, co_await read_prefix(store_, std::string(kControllerPrefix)));
+  CO_ASSIGN_OR_RETURN(const auto readers, co_await read_prefix(store_, std::string(kCatalogReaderPrefix)));
   std::vector<StoreMember> controllers;
   for (const Entry& entry : entries) {
     const std::string name = entry.key.substr(kControllerPrefix.size());
     controllers.push_back({.name = name, .address = entry.value, .is_up = true, .is_leader = name == name_});
+    const auto reader = std::ranges::find(readers, std::string(kCatalogReaderPrefix) + name, &Entry::key);
+    if (reader != readers.end()) {
+      controllers.back().description = reader->value;
+    }
   }
   co_return controllers;
 }

@@ -11,8 +11,12 @@ inline constexpr Duration kLeaderLeaseDuration = 5s;
 // use a new object.
 class LeaderElection {
  public:
-  LeaderElection(MetadataStore& store, std::string name, std::string address)
-      : store_(store), name_(std::move(name)), address_(std::move(address)) {}
+  // list_controllers returns `description` as StoreMember::description.
+  LeaderElection(MetadataStore& store, std::string name, std::string address, std::string description = "")
+      : store_(store),
+        name_(std::move(name)),
+        address_(std::move(address)),
+        description_(std::move(description)) {}
 
   // Registers the controller and waits until it is the leader. If replaces_own_name is set, it deposes a
   // leader of the same name at once, because that is an earlier process of this controller. Until there
@@ -40,6 +44,7 @@ class LeaderElection {
   MetadataStore& store_;
   std::string name_;
   std::string address_;
+  std::string description_;
   int64_t lease_id_ = 0;
   TimePoint lease_expiry_time_ = TimePoint::min();
   uint64_t commit_count_ = 0;

@@ -65,6 +65,8 @@ struct StoreMember {
   bool is_leader = false;
   bool is_learner = false;
   std::vector<std::string> other_addresses;
+  // What a controller has registered about itself. One of version 0.2 registers nothing.
+  std::optional<std::string> description{};
 };
 
 // A linearizable key-value store with leases: etcd in production. Every call has a timeout. A call that

@@ -92,6 +92,8 @@ struct Host : StoredEntity<stored::Host> {
   // HostStatus.link_bytes_per_second. A reporting host lacks it only if its version is 0.2.0.
   std::optional<uint64_t> link_bytes_per_second;
   int64_t certificate_expiry_time_ns = 0;
+  std::string software_version;
+  std::string boot_id;
   // Absent until the host has reported to this leader.
   std::optional<wire::Platform> platform;
   // The groups that the host has or is about to receive, and the sum of their demands.
@@ -222,6 +224,9 @@ struct Drain : StoredEntity<v1::Drain> {
 // record.lease_remaining_ns is the value at the last write.
 struct Rollout : StoredEntity<v1::Rollout> {
   TimePoint lease_expiry_time;
+  // The revision of the stored::RolloutHost of each of record.hosts. Empty while the catalog has the record
+  // of version 0.2, which contains its hosts.
+  std::vector<uint64_t> host_revisions{};
 
   // Whether a `handoff rollout` process holds the lease.
   bool has_runner() const;

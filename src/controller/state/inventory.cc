@@ -182,10 +182,6 @@ void Inventory::erase_log(LogId log_id) { erase_record(logs.extract(log_id).mapp
 
 void Inventory::erase_image(const std::string& name) { erase_record(images.extract(name).mapped().record); }
 
-void Inventory::erase_rollout(const std::string& name) {
-  erase_record(rollouts.extract(name).mapped().record);
-}
-
 void Inventory::erase_command(uint64_t command_id) {
   erase_record(commands.extract(command_id).mapped().record);
 }

@@ -108,6 +108,9 @@ class Inventory {
   void clear_migration(Group& group);
   void erase_migration(MigrationId migration_id);
   void erase_drain(DrainId drain_id);
+  // Creates or replaces the rollout atomically, and writes only the hosts that have changed. Preconditions:
+  // next.revision is higher, an existing rollout has as many hosts, and the caller is not inside a batch.
+  void store_rollout(v1::Rollout next);
   void erase_rollout(const std::string& name);
   void erase_command(uint64_t command_id);
   template <HistoryRecord Record, typename Key>
@@ -163,6 +166,7 @@ class Inventory {
   void erase_record(const auto& record) { writer_.write({format_key(record), std::nullopt}); }
   // For the entities that no index covers.
   void save_entity(const auto& entity) { save_record(entity.record); }
+  void save_entity(Rollout& rollout) = delete;
   void save_entity(Host& host);
   void save_entity(Log& log);
   void save_entity(Group& group);
@@ -183,6 +187,7 @@ class Inventory {
   Result<> insert_record(v1::Drain record);
   Result<> insert_record(stored::DrainHost record);
   Result<> insert_record(v1::Rollout record);
+  Result<> insert_record(stored::RolloutHost record);
   Result<> insert_record(stored::Command record);
   Result<> insert_record(v1::AuditEvent record);
   Result<> insert_record(stored::LoadChunk record);

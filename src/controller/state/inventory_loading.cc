@@ -51,6 +51,7 @@ std::vector<Inventory::Kind> Inventory::list_kinds() {
           Kind::create<v1::Drain>(),
           Kind::create<stored::DrainHost>(),
           Kind::create<v1::Rollout>(),
+          Kind::create<stored::RolloutHost>(),
           Kind::create<stored::Command>(),
           Kind::create<v1::AuditEvent>(),
           Kind::create<stored::LoadChunk>(),
@@ -216,11 +217,6 @@ Result<> Inventory::insert_record(stored::DrainHost record) {
   } else {
     erase_record(record);
   }
-  return {};
-}
-
-Result<> Inventory::insert_record(v1::Rollout record) {
-  rollouts[record.name()].record_.Swap(&record);
   return {};
 }
 

@@ -35,6 +35,8 @@ inline constexpr std::string_view kRecordKind<stored::DrainHost> = "drain-hosts"
 template <>
 inline constexpr std::string_view kRecordKind<v1::Rollout> = "rollouts";
 template <>
+inline constexpr std::string_view kRecordKind<stored::RolloutHost> = "rollout-hosts";
+template <>
 inline constexpr std::string_view kRecordKind<stored::Command> = "commands";
 template <>
 inline constexpr std::string_view kRecordKind<v1::AuditEvent> = "audit";
@@ -66,6 +68,9 @@ inline std::string format_record_id(const stored::StorageServer& record) {
 }
 inline std::string format_record_id(const stored::DrainHost& record) {
   return fmt::format("{}/{}", record.drain_id(), record.status().name());
+}
+inline std::string format_record_id(const stored::RolloutHost& record) {
+  return fmt::format("{}/{:010}/{:020}", record.rollout(), record.index(), record.revision());
 }
 inline std::string format_record_id(const stored::Command& record) {
   return std::to_string(record.status().id());

@@ -136,6 +136,9 @@ TEST_F(ResizeTest, IsAtomicWheneverTheControllerCrashes) {
     const uint64_t size = get_disk().size();
     sizes.insert(size);
     ASSERT_TRUE(wait_until([&] { return write_last_block(size).has_value(); })) << delay.count();
+    // The new leader continues a pending resize, whose size record would make the export fail.
+    ASSERT_TRUE(wait_until(
+        [&] { return call<v1::CommandList>("ListCommands", "only_pending: true").commands().empty(); }));
     expect_data_and_delete_disk();
   }
   EXPECT_EQ(sizes, (std::set{kGiB, kNewSize}));
