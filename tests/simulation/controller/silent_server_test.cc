@@ -9,7 +9,7 @@ class SilentServerTest : public RepairTest {
 };
 
 TEST_F(SilentServerTest, RebuildWaitsForNoTimeoutOfTheLostServer) {
-  for (int index = 0; index < 200; ++index) {
+  for (int index = 0; index < 400; ++index) {
     create_disk(fmt::format("disk-{}", index));
   }
   const auto count_assigned_replicas = [&] {
