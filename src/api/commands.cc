@@ -35,6 +35,7 @@ bool is_recorded_command(std::string_view method_name) {
                                                 "ReleaseVm",
                                                 "ResizeDisk",
                                                 "SetVmAntiAffinity",
+                                                "SetVmRestartPriority",
                                                 "ShutDownVm",
                                                 "StartDrain",
                                                 "StartVm",

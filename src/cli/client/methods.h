@@ -35,6 +35,8 @@ inline constexpr Method<v1::NameRequest, v1::Host> kGetHost{{"GetHost", Retry::k
 inline constexpr Method<v1::NameRequest, v1::Host> kCordonHost{{"CordonHost", Retry::kIdempotentChange}};
 inline constexpr Method<v1::NameRequest, v1::Host> kUncordonHost{{"UncordonHost", Retry::kIdempotentChange}};
 inline constexpr Method<v1::NameRequest, wire::Empty> kDeleteHost{{"DeleteHost", Retry::kNever}};
+inline constexpr Method<v1::HostRebalanceRequest, v1::HostRebalancePlan> kPlanHostRebalance{
+    {"PlanHostRebalance", Retry::kOnFailover}};
 
 inline constexpr Method<v1::ListRequest, v1::StorageServerList> kListStorageServers{
     {"ListStorageServers", Retry::kOnFailover}};
@@ -94,6 +96,8 @@ inline constexpr Method<v1::VmHistoryRequest, v1::VmHistory> kGetVmHistory{
     {"GetVmHistory", Retry::kOnFailover}};
 inline constexpr Method<v1::SetVmAntiAffinityRequest, v1::Vm> kSetVmAntiAffinity{
     {"SetVmAntiAffinity", Retry::kIdempotentChange}};
+inline constexpr Method<v1::SetVmRestartPriorityRequest, v1::Vm> kSetVmRestartPriority{
+    {"SetVmRestartPriority", Retry::kIdempotentChange}};
 inline constexpr Method<v1::StartVmRequest, v1::Vm> kStartVm{{"StartVm", Retry::kNever, 5min}};
 inline constexpr Method<v1::NameRequest, v1::Vm> kStopVm{{"StopVm", Retry::kIdempotentChange, 1h}};
 inline constexpr Method<v1::NameRequest, v1::Vm> kShutDownVm{{"ShutDownVm", Retry::kIdempotentChange}};

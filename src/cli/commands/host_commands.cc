@@ -5,6 +5,7 @@
 #include "base/common/names.h"
 #include "cli/commands/command_groups.h"
 #include "cli/commands/drain_control.h"
+#include "cli/commands/host_rebalance.h"
 #include "cli/commands/standard_commands.h"
 #include "cli/framework/report_option.h"
 
@@ -120,6 +121,7 @@ CommandGroup make_host_commands() {
           "Hosts, which run VMs and cache their disks",
           {
               make_drain_command(),
+              make_host_rebalance_command(),
               {.verb = "cordon",
                .help = "Keep new VMs and disks off hosts",
                .parameters = {names},

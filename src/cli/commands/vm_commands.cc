@@ -18,11 +18,22 @@ constexpr size_t kMaxConsoleSize = 64 * kMiB;
 constexpr std::array kHoldPhases{wire::MIGRATION_PHASE_PREPARE, wire::MIGRATION_PHASE_CONVERGE,
                                  wire::MIGRATION_PHASE_ADMIT,   wire::MIGRATION_PHASE_RELEASE,
                                  wire::MIGRATION_PHASE_ACQUIRE, wire::MIGRATION_PHASE_COMMIT};
+constexpr std::array kRestartPriorities{wire::RESTART_PRIORITY_LOW, wire::RESTART_PRIORITY_NORMAL,
+                                        wire::RESTART_PRIORITY_HIGH, wire::RESTART_PRIORITY_CRITICAL};
 
-ValueType make_hold_phase_type() {
-  std::vector<std::string> names(kHoldPhases.size());
-  std::ranges::transform(kHoldPhases, names.begin(), [](auto phase) { return wire::get_enum_name(phase); });
+ValueType make_enum_type(const auto& values) {
+  std::vector<std::string> names(values.size());
+  std::ranges::transform(values, names.begin(), [](auto value) { return wire::get_enum_name(value); });
   return make_choice_type(names);
+}
+
+wire::RestartPriority get_restart_priority(const Invocation& invocation, std::string_view parameter_name) {
+  for (const wire::RestartPriority priority : kRestartPriorities) {
+    if (wire::get_enum_name(priority) == invocation.get_string(parameter_name)) {
+      return priority;
+    }
+  }
+  return wire::RESTART_PRIORITY_NORMAL;
 }
 
 Result<Output> create_vm(Invocation& invocation) {
@@ -32,6 +43,7 @@ Result<Output> create_vm(Invocation& invocation) {
   request.mutable_disks()->Assign(disks.begin(), disks.end());
   const std::vector<std::string>& group_names = invocation.get_strings("--anti-affinity");
   request.mutable_spec()->mutable_anti_affinity_groups()->Assign(group_names.begin(), group_names.end());
+  request.mutable_spec()->set_restart_priority(get_restart_priority(invocation, "--restart-priority"));
   request.set_host(invocation.get_string("--host"));
   request.set_is_stopped(invocation.has_argument("--stopped"));
   ASSIGN_OR_RETURN(const v1::Vm vm, invocation.call(client::kCreateVm, request));
@@ -85,6 +97,14 @@ Result<Output> set_anti_affinity(Invocation& invocation) {
   const std::vector<std::string>& group_names = invocation.get_strings("GROUP");
   request.mutable_groups()->Assign(group_names.begin(), group_names.end());
   ASSIGN_OR_RETURN(const v1::Vm vm, invocation.call(client::kSetVmAntiAffinity, request));
+  return Output(vm);
+}
+
+Result<Output> set_restart_priority(Invocation& invocation) {
+  v1::SetVmRestartPriorityRequest request;
+  request.set_name(invocation.get_string("NAME"));
+  request.set_priority(get_restart_priority(invocation, "PRIORITY"));
+  ASSIGN_OR_RETURN(const v1::Vm vm, invocation.call(client::kSetVmRestartPriority, request));
   return Output(vm);
 }
 
@@ -205,6 +225,8 @@ Command make_create_command() {
                {"--disk", kNameType, "The VM's disks, in order", Arity::kOneOrMore},
                {"--host", kNameType, "Host (default: selected by the controller)"},
                {"--anti-affinity", kNameType, "Groups whose VMs never share a host", Arity::kZeroOrMore},
+               {"--restart-priority", make_enum_type(kRestartPriorities),
+                "Decides which VMs of failed hosts restart if not all fit (default: normal)"},
                {"--stopped", kFlagType, "Do not start the VM"}},
               make_vm_spec_parameters()),
           .examples = {"web --disk web-root data --driver qemu --vcpus 2 --memory 2G --network br0",
@@ -275,7 +297,7 @@ CommandGroup make_vm_commands() {
                 {"--no-wait", kFlagType, "Return once the migration has started"},
                 {"--external", kFlagType,
                  "Write back now, and let the next 'virsh migrate' move the VM with these options"},
-                {"--hold-phase", make_hold_phase_type(), "For fault tests: wait on entering this phase"},
+                {"--hold-phase", make_enum_type(kHoldPhases), "For fault tests: wait on entering this phase"},
                 {"--hold-duration", kDurationType,
                  "Length of that wait; from release on, the guest is paused"}},
                make_migration_parameters()),
@@ -294,6 +316,14 @@ CommandGroup make_vm_commands() {
                            Arity::kZeroOrMore}},
            .examples = {"web frontends", "web"},
            .run = set_anti_affinity},
+          {.verb = "set-restart-priority",
+           .help = "Decide which VMs of failed hosts restart if not all fit",
+           .parameters = {name,
+                          {"PRIORITY", make_enum_type(kRestartPriorities), "The new priority",
+                           Arity::kRequired}},
+           .examples = {"database critical", "build low"},
+           .run = set_restart_priority,
+           .notes = "No running VM is stopped or moved for one of a higher priority."},
           vm.make_command("shutdown", "Press a QEMU VM's power button, without waiting for the guest",
                           client::kShutDownVm),
           vm.make_command("stop", "Power a VM off, then flush and release its disks", client::kStopVm),

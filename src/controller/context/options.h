@@ -16,8 +16,8 @@ struct ControllerOptions {
   bool is_new_cluster = false;
   // A node that has not reported for this long is down, and a host's VMs are restarted.
   Duration node_timeout = 5s;
-  // Delays the takeover from a down host after storage, or another host that timed out with it, reports
-  // again.
+  // Delays the takeover from a down host if others have vanished with it, and after storage or one of those
+  // reports again.
   Duration takeover_grace_period = 10s;
   // Replaces node_timeout for a host that has announced a graceful restart.
   Duration host_restart_timeout = 60s;

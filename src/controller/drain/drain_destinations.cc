@@ -9,10 +9,10 @@ constexpr Duration kSlotTimeout = 2s;
 }  // namespace
 
 DrainDestinations::DrainDestinations(Inventory& inventory, SharedReservations& reservations,
-                                     const v1::DrainRequest& request)
+                                     DestinationRankings& rankings, const v1::DrainRequest& request)
     : hosts_(inventory.hosts),
       reservations_(reservations),
-      ranking_(reservations.rankings.share_ranking(inventory, request)),
+      ranking_(rankings.share_ranking(inventory, request)),
       is_part_of_rollout_(!request.rollout().empty()) {}
 
 Result<std::shared_ptr<Host>> DrainDestinations::select_host(const Group& group, PlacementHints hints,

@@ -5,18 +5,11 @@
 
 namespace handoff::controller {
 
-// The capacity reservations and the rankings of all drains.
-struct SharedReservations {
-  CapacityReservations capacity;
-  // A VM lacks a reservation that it may need.
-  bool is_outdated = false;
-  DestinationRankings rankings;
-};
-
 // Chooses the destinations of one drain's migrations.
 class DrainDestinations {
  public:
-  DrainDestinations(Inventory& inventory, SharedReservations& reservations, const v1::DrainRequest& request);
+  DrainDestinations(Inventory& inventory, SharedReservations& reservations, DestinationRankings& rankings,
+                    const v1::DrainRequest& request);
 
   const PlacementPolicy& get_policy() const { return ranking_->get_policy(); }
   bool has_reservation(const Group& group) const { return reservations_.capacity.has_reservation(group); }

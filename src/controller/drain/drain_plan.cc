@@ -40,19 +40,6 @@ void describe_destinations(const Inventory& inventory, const PlacementPolicy& po
   }
 }
 
-// Copies what placement reads, so that a dry run can add its planned moves to the loads.
-HostMap copy_hosts(const HostMap& hosts) {
-  HostMap copies;
-  for (const auto& [name, host] : hosts) {
-    Host& copy = *(copies[name] = std::make_shared<Host>());
-    Inventory::edit_without_saving(copy) = host->record;
-    copy.state = host->state;
-    copy.link_bytes_per_second = host->link_bytes_per_second;
-    copy.load = host->load;
-  }
-  return copies;
-}
-
 // The controller cannot command such a host to start a migration.
 bool is_unreachable(const Host& host) {
   return host.is_reporting() && host.diagnosis.cause == HostHealth::Cause::kAddress;

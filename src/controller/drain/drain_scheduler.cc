@@ -69,16 +69,21 @@ void revoke_safe_to_reboot(v1::DrainHost& status) {
 }  // namespace
 
 DrainScheduler::ActiveDrain::ActiveDrain(Inventory& inventory, SharedReservations& reservations,
+                                         DestinationRankings& rankings,
                                          std::shared_ptr<Drain> activated_drain)
-    : drain(std::move(activated_drain)), destinations(inventory, reservations, drain->record.request()) {}
+    : drain(std::move(activated_drain)),
+      destinations(inventory, reservations, rankings, drain->record.request()) {}
 
 DrainScheduler::DrainScheduler(const TermContext& context, HostClient& host_client,
-                               const HostRegistry& host_registry, MigrationManager& migrations)
+                               const HostRegistry& host_registry, MigrationManager& migrations,
+                               SharedReservations& reservations)
     : context_(context),
       inventory_(context.inventory),
       host_client_(host_client),
       host_registry_(host_registry),
-      migrations_(migrations) {
+      migrations_(migrations),
+      reservations_(reservations) {
+  reservations_.list_drain_claims = std::bind_front(&DrainScheduler::list_claims, this);
   for (const auto& [drain_id, drain] : inventory_.drains) {
     if (drain->is_active()) {
       activate_drain(drain);
@@ -143,7 +148,8 @@ Result<std::shared_ptr<Drain>> DrainScheduler::start_drain(const v1::DrainReques
 void DrainScheduler::activate_drain(const std::shared_ptr<Drain>& drain) {
   const v1::Drain& record = drain->record;
   ActiveDrain& active =
-      active_drains_.try_emplace(DrainId(record.id()), inventory_, reservations_, drain).first->second;
+      active_drains_.try_emplace(DrainId(record.id()), inventory_, reservations_, rankings_, drain)
+          .first->second;
   reservations_.is_outdated = true;
   next_reservation_time_ = TimePoint::min();
   active.counted_base_read_bytes = host_registry_.get_base_read_bytes();
@@ -291,6 +297,11 @@ void DrainScheduler::update_reservations(TimePoint& wake_time) {
     wake_time = std::min(wake_time, next_reservation_time_);
     return;
   }
+  reservations_.update_reservations(inventory_.hosts);
+  next_reservation_time_ = get_time() + kMinReservationInterval;
+}
+
+std::vector<CapacityReservations::Claims> DrainScheduler::list_claims() const {
   std::vector<CapacityReservations::Claims> claims_by_drain;
   for (const auto& [drain_id, active] : active_drains_) {
     if (active.drain->record.state() == v1::DRAIN_STATE_RUNNING) {
@@ -300,9 +311,7 @@ void DrainScheduler::update_reservations(TimePoint& wake_time) {
       }
     }
   }
-  reservations_.capacity.reserve_capacity(inventory_.hosts, std::move(claims_by_drain));
-  reservations_.is_outdated = false;
-  next_reservation_time_ = get_time() + kMinReservationInterval;
+  return claims_by_drain;
 }
 
 void DrainScheduler::update_source(ActiveDrain& active, const std::string& name) {
@@ -310,13 +319,16 @@ void DrainScheduler::update_source(ActiveDrain& active, const std::string& name)
   if (host == active.hosts.end()) {
     return;
   }
-  active.sources.erase(name);
+  for (auto& [zone, sources] : active.sources) {
+    sources.erase(name);
+  }
   TimePoint wake_time = kNoDeadline;
   if (host->second.is_finished()) {
     active.hosts.erase(host);
   } else if (active.drain->record.state() == v1::DRAIN_STATE_RUNNING &&
              host->second.has_free_slot(wake_time)) {
-    active.sources.insert({host->second.get_scheduling_rank(), name});
+    active.sources[inventory_.hosts.at(name)->record.zone()].insert(
+        {host->second.get_scheduling_rank(), name});
   }
   set_timer(name, wake_time);
 }
@@ -328,19 +340,21 @@ void DrainScheduler::set_timer(const std::string& name, TimePoint wake_time) {
 }
 
 void DrainScheduler::start_migrations(HostNameSet& examined_names) {
-  // Each drain is listed under its first source.
-  std::multimap<SourceQueue::Entry, ActiveDrain*> candidates;
-  const auto add_candidate = [&](ActiveDrain& active) {
-    if (!active.sources.empty()) {
-      candidates.emplace(active.sources.get_first(), &active);
+  // Each queue is listed under its first source.
+  std::multimap<SourceQueue::Entry, std::pair<ActiveDrain&, SourceQueue&>> candidates;
+  const auto add_candidate = [&](ActiveDrain& active, SourceQueue& sources) {
+    if (!sources.empty()) {
+      candidates.insert({sources.get_first(), {active, sources}});
     }
   };
   for (auto& [drain_id, active] : active_drains_) {
-    add_candidate(active);
+    for (auto& [zone, sources] : active.sources) {
+      add_candidate(active, sources);
+    }
   }
   while (!candidates.empty()) {
     const auto candidate = candidates.extract(candidates.begin());
-    ActiveDrain& active = *candidate.mapped();
+    const auto [active, sources] = candidate.mapped();
     const std::string& name = candidate.key().name;
     examined_names.insert(name);
     TimePoint wake_time = kNoDeadline;
@@ -352,9 +366,9 @@ void DrainScheduler::start_migrations(HostNameSet& examined_names) {
     if (result == HostDrain::StartResult::kStarted) {
       update_source(active, name);
     } else {
-      active.sources.erase(name);
+      sources.erase(name);
     }
-    add_candidate(active);
+    add_candidate(active, sources);
   }
 }
 

@@ -15,7 +15,7 @@ inline constexpr uint32_t kDefaultMaxAttempts = 8;
 class DrainScheduler {
  public:
   DrainScheduler(const TermContext& context, HostClient& host_client, const HostRegistry& host_registry,
-                 MigrationManager& migrations);
+                 MigrationManager& migrations, SharedReservations& reservations);
 
   // `co_await` yields false if no drain starts or ends before `deadline`.
   [[nodiscard]] Waiter wait_for_start_or_end(TimePoint deadline) {
@@ -41,7 +41,7 @@ class DrainScheduler {
 
  private:
   struct ActiveDrain {
-    ActiveDrain(Inventory& inventory, SharedReservations& reservations,
+    ActiveDrain(Inventory& inventory, SharedReservations& reservations, DestinationRankings& rankings,
                 std::shared_ptr<Drain> activated_drain);
 
     std::shared_ptr<Drain> drain;
@@ -52,8 +52,9 @@ class DrainScheduler {
     uint64_t initial_other_writeback_bytes = 0;
     // The hosts that are not finished.
     std::map<std::string, HostDrain> hosts;
-    // The hosts that have a free slot. Between iterations, they wait for a destination.
-    SourceQueue sources;
+    // The hosts that have a free slot. Between iterations, they wait for a destination. The key is their
+    // zone, whose busy destinations must not delay the other zones.
+    std::map<std::string, SourceQueue> sources;
   };
 
   void activate_drain(const std::shared_ptr<Drain>& drain);
@@ -63,6 +64,7 @@ class DrainScheduler {
   Task<> schedule_forever();
   // Lowers wake_time to the time of an update that it postpones.
   void update_reservations(TimePoint& wake_time);
+  std::vector<CapacityReservations::Claims> list_claims() const;
   void examine_all_hosts(const Drain& drain);
   void update_source(ActiveDrain& active, const std::string& name);
   void set_timer(const std::string& name, TimePoint wake_time);
@@ -78,7 +80,8 @@ class DrainScheduler {
   MigrationManager& migrations_;
   Condition started_or_ended_;
   DrainPreparer preparer_{context_, host_client_};
-  SharedReservations reservations_;
+  SharedReservations& reservations_;
+  DestinationRankings rankings_;
   TimePoint next_reservation_time_ = TimePoint::min();
   std::map<DrainId, ActiveDrain> active_drains_;
   std::shared_ptr<HostNameSet> changed_names_ = inventory_.watch_hosts();

@@ -41,7 +41,7 @@ Access get_method_access(std::string_view method_name) {
     return Access::kAlways;
   }
   const bool is_query = method_name.starts_with("Get") || method_name.starts_with("List") ||
-                        method_name == "ExportVolume" || method_name == "PlanDrain" ||
+                        method_name == "ExportVolume" || method_name.starts_with("Plan") ||
                         method_name == "ReadConsole";
   return is_query ? Access::kQuery : Access::kCommand;
 }

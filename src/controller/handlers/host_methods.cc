@@ -1,3 +1,4 @@
+#include "controller/drain/host_rebalance.h"
 #include "controller/handlers/handler_support.h"
 #include "controller/state/cordons.h"
 
@@ -106,6 +107,17 @@ Result<wire::Empty> delete_host(LeadershipTerm& term, const v1::NameRequest& req
   return wire::Empty();
 }
 
+Task<Result<v1::HostRebalancePlan>> plan_rebalance_of_hosts(LeadershipTerm& term,
+                                                            const v1::HostRebalanceRequest& request) {
+  const auto has_runner = [](const auto& entry) { return entry.second.has_runner(); };
+  if (term.drains.get_active_count() > 0 || std::ranges::any_of(term.inventory.rollouts, has_runner)) {
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        "a drain or a rollout is running, and needs the free capacity; wait for it or cancel it");
+  }
+  co_return co_await plan_host_rebalance(term.inventory, request);
+}
+
 }  // namespace
 
 void add_host_methods(ApiRouter& router) {
@@ -114,6 +126,7 @@ void add_host_methods(ApiRouter& router) {
   router.add_method("CordonHost", cordon_host);
   router.add_method("UncordonHost", uncordon_host);
   router.add_method("DeleteHost", delete_host);
+  router.add_method("PlanHostRebalance", plan_rebalance_of_hosts);
 }
 
 }  // namespace handoff::controller

@@ -34,6 +34,7 @@ Result<stored::Group> make_vm_record(LeadershipTerm& term, const v1::CreateVmReq
   record.set_id(term.context.generate_id());
   *record.mutable_disks() = request.disks();
   *record.mutable_vm() = spec;
+  RETURN_IF_ERROR(validate_restart_priority(spec.restart_priority()));
   ASSIGN_OR_RETURN(const auto group_names, parse_anti_affinity_groups(spec.anti_affinity_groups()));
   record.mutable_vm()->mutable_anti_affinity_groups()->Assign(group_names.begin(), group_names.end());
   if (spec.qemu().machine().has_boot()) {
@@ -133,6 +134,14 @@ v1::Vm describe_vm(const LeadershipTerm& term, const Group& group) {
   description.set_last_crash(record.last_crash());
   description.set_create_time_ns(record.create_time_ns());
   return description;
+}
+
+Result<> validate_restart_priority(wire::RestartPriority priority) {
+  if (!wire::RestartPriority_IsValid(priority)) {
+    return make_error(ErrorCode::kInvalidArgument, "unknown restart priority: value={}",
+                      static_cast<int>(priority));
+  }
+  return {};
 }
 
 Result<std::vector<std::string>> parse_anti_affinity_groups(

@@ -6,6 +6,8 @@
 
 namespace handoff::controller {
 
+Result<> validate_restart_priority(wire::RestartPriority priority);
+
 v1::Vm describe_vm(const LeadershipTerm& term, const Group& group);
 // Returns the names sorted and without duplicates.
 Result<std::vector<std::string>> parse_anti_affinity_groups(

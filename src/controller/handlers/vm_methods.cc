@@ -64,6 +64,16 @@ Task<Result<v1::Vm>> set_anti_affinity(LeadershipTerm& term, const v1::SetVmAnti
   co_return describe_vm(term, *group);
 }
 
+Task<Result<v1::Vm>> set_restart_priority(LeadershipTerm& term,
+                                          const v1::SetVmRestartPriorityRequest& request) {
+  CO_RETURN_IF_ERROR(validate_restart_priority(request.priority()));
+  CO_ASSIGN_OR_RETURN(const GroupLock group, co_await term.groups.lock_migrating_group(
+                                                 term.inventory.find_vm(request.name()), kShortLockTimeout));
+  term.inventory.edit_record(*group)->mutable_vm()->set_restart_priority(request.priority());
+  term.restart_planner.invalidate_plan();
+  co_return describe_vm(term, *group);
+}
+
 // Starts a VM that no reporting host has.
 Task<Result<>> boot_vm(LeadershipTerm& term, Group& group, const v1::StartVmRequest& request,
                        CommandAttempt& attempt) {
@@ -270,6 +280,7 @@ void add_vm_methods(ApiRouter& router) {
   router.add_method("ListVms", list_vms);
   router.add_method("GetVm", get_vm);
   router.add_method("SetVmAntiAffinity", set_anti_affinity);
+  router.add_method("SetVmRestartPriority", set_restart_priority);
   router.add_method("StartVm", start_vm);
   router.add_method("StopVm", stop_vm);
   router.add_method("ShutDownVm", shut_down_vm);

@@ -244,6 +244,7 @@ void HostRegistry::update_host(Host& host, const wire::HostStatus& status) {
   record.set_is_cordoned(host.record.is_cordoned());
   *record.mutable_cordon_owners() = host.record.cordon_owners();
   record.set_has_orphaned_run_lease(get_time() < run_leases_.get_orphan_end_time(status.name()));
+  record.set_run_lease_bound(run_leases_.get_bound(status));
   const bool has_crashed = host.record.incarnation() != 0 && !host.record.is_restarting() &&
                            host.record.incarnation() != status.incarnation() &&
                            !contains_value(status.stopped_incarnations(), host.record.incarnation());
@@ -293,6 +294,9 @@ void HostRegistry::update_state(Host& host, const wire::HostStatus& status) {
     }
     if (group.state() == wire::GROUP_STATE_SWITCHING && group.is_vm_running()) {
       host.released_group_ids.emplace(group.group_id());
+      if (const auto released = context_.inventory.find_group(GroupId(group.group_id()))) {
+        (*released)->releasing_hosts.insert(host.get_name());
+      }
     }
     if (group.state() == wire::GROUP_STATE_OWNED && group.is_vm_running()) {
       host.running_group_ids.emplace(group.group_id());

@@ -23,13 +23,19 @@ size_t compute_report_hash(const wire::HostStatus& status) {
 }  // namespace
 
 Reconciler::Reconciler(const TermContext& context, GroupManager& groups, UnrecordedGroups& unrecorded_groups,
-                       LayoutPublisher& layout_publisher)
+                       LayoutPublisher& layout_publisher, TakeoverGate& takeover_gate,
+                       RestartPlanner& restart_planner)
     : inventory_(context.inventory),
       groups_(groups),
       unrecorded_groups_(unrecorded_groups),
       layout_publisher_(layout_publisher),
-      reconciliations_("reconciliation", kMaxConcurrentReconciliationCount, 2s,
-                       std::bind_front(&Reconciler::reconcile_group, this)) {
+      restart_planner_(restart_planner),
+      reconciliations_(
+          "reconciliation",
+          {[] { return kMaxConcurrentReconciliationCount; }, std::bind_front(&Reconciler::get_rank, this)},
+          2s, std::bind_front(&Reconciler::reconcile_group, this)),
+      deferred_restarts_(inventory_, takeover_gate, restart_planner,
+                         std::bind_front(&Reconciler::request_reconciliation, this)) {
   for (const auto& [name, group] : inventory_.vms) {
     if (group->record.should_run() != group->record.has_owner() ||
         (!group->record.should_run() && group->record.has_unanswered_open())) {
@@ -37,6 +43,13 @@ Reconciler::Reconciler(const TermContext& context, GroupManager& groups, Unrecor
     }
   }
   tasks_.spawn(reconcile_lost_vms_forever());
+}
+
+uint64_t Reconciler::get_rank(GroupId group_id) const {
+  const auto entry = inventory_.groups.find(group_id);
+  return entry == inventory_.groups.end()
+             ? 0
+             : wire::RestartPriority_MAX - entry->second->record.vm().restart_priority();
 }
 
 Task<> Reconciler::reconcile_lost_vms_forever() {
@@ -101,6 +114,9 @@ Task<Result<>> Reconciler::reconcile_group(GroupId group_id) {
     co_return co_await groups_.adopt_unknown_detachment(group);
   }
   Result<> result = co_await reconcile_vm(group);
+  if (!is_without_host(inventory_, group)) {
+    restart_planner_.remove_vm(group_id);
+  }
   if (!result) {
     group.reason = sanitize_reason(result.error().message);
   }
@@ -151,7 +167,12 @@ Task<Result<>> Reconciler::reconcile_vm(Group& group) {
     co_return make_error(ErrorCode::kUnavailable, "the restart waits in a backoff: the VM {}",
                          describe_crashes(group));
   }
-  co_return co_await groups_.start_vm(group, "", StartCause::kReconciliation);
+  group.awaited_host.clear();
+  const Result<> start = co_await groups_.start_vm(group, "", StartCause::kReconciliation);
+  if (!start) {
+    group.reason = sanitize_reason(start.error().message);
+  }
+  co_return !start && deferred_restarts_.try_defer_restart(group) ? Result<>() : start;
 }
 
 }  // namespace handoff::controller

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/host/deferred_restarts.h"
 #include "controller/vm/group_manager.h"
 #include "controller/vm/unrecorded_groups.h"
 
@@ -12,7 +13,7 @@ namespace handoff::controller {
 class Reconciler {
  public:
   Reconciler(const TermContext& context, GroupManager& groups, UnrecordedGroups& unrecorded_groups,
-             LayoutPublisher& layout_publisher);
+             LayoutPublisher& layout_publisher, TakeoverGate& takeover_gate, RestartPlanner& restart_planner);
 
   // Takes time proportional to the number of groups on `host`.
   void compare_report(Host& host, const wire::HostStatus& status);
@@ -23,12 +24,15 @@ class Reconciler {
   void handle_conflict(Group& group, const Host& host);
   Task<Result<>> reconcile_group(GroupId group_id);
   Task<Result<>> reconcile_vm(Group& group);
+  uint64_t get_rank(GroupId group_id) const;
 
   Inventory& inventory_;
   GroupManager& groups_;
   UnrecordedGroups& unrecorded_groups_;
   LayoutPublisher& layout_publisher_;
+  RestartPlanner& restart_planner_;
   WorkQueue<GroupId> reconciliations_;
+  DeferredRestarts deferred_restarts_;
   TaskScope tasks_;
 };
 

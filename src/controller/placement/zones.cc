@@ -18,8 +18,6 @@ void complete_zones(ZoneMap& zones) {
   }
 }
 
-}  // namespace
-
 ZoneMap summarize_storage_zones(const Inventory& inventory) {
   ZoneMap zones;
   for (const auto& [server_id, server] : inventory.servers) {
@@ -33,6 +31,8 @@ ZoneMap summarize_storage_zones(const Inventory& inventory) {
   return zones;
 }
 
+}  // namespace
+
 ZoneMap summarize_zones(const Inventory& inventory) {
   ZoneMap zones = summarize_storage_zones(inventory);
   for (const auto& [name, host] : inventory.hosts) {
@@ -44,6 +44,26 @@ ZoneMap summarize_zones(const Inventory& inventory) {
   }
   complete_zones(zones);
   return zones;
+}
+
+void ZoneRebuildDelays::record_lost_zones(const Inventory& inventory, Duration delay) {
+  const ZoneMap zones = summarize_storage_zones(inventory);
+  const auto is_remaining = [](const auto& entry) { return !entry.second.is_lost(); };
+  if (zones.size() == 1 ||
+      std::cmp_greater_equal(std::ranges::count_if(zones, is_remaining), wire::kReplicaCount)) {
+    return;
+  }
+  for (const auto& [name, zone] : zones) {
+    if (zone.is_lost()) {
+      end_times_[name] = get_time() + delay;
+    }
+  }
+}
+
+bool ZoneRebuildDelays::is_delayed(const StorageServer& server) const {
+  const auto end_time = end_times_.find(server.get_descriptor().zone());
+  return end_time != end_times_.end() && get_time() < end_time->second && is_in_service(server) &&
+         server.state == v1::NODE_STATE_DOWN;
 }
 
 void add_zone_status(const Inventory& inventory, v1::ClusterStatus& status) {

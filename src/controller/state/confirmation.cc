@@ -32,6 +32,11 @@ Task<std::vector<Mutation>> mark_records_as_unconfirmed(const RecordMap& records
     group.set_generation(std::max(group.generation(), wall_time_us));
     return true;
   });
+  // A lost transaction may have recorded a long run lease.
+  co_await change_records<stored::Host>(records, mutations, [](stored::Host& host) {
+    host.clear_run_lease_bound();
+    return true;
+  });
   co_await change_records<stored::Image>(records, mutations, [](stored::Image& image) {
     image.set_needs_confirmation(true);
     return true;

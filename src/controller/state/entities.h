@@ -36,6 +36,8 @@ struct ResourceRequest {
   bool needs_memory_stream = false;
   std::string vm_name;
   std::vector<std::string> anti_affinity_groups;
+  // If not empty, the hosts of this zone are preferred.
+  std::string zone;
 };
 
 struct VmCondition {
@@ -187,6 +189,10 @@ struct Group : StoredEntity<stored::Group> {
   std::shared_ptr<const v1::Migration> migration;
   // Hosts whose reports disagree with the record.
   std::set<std::string> conflicting_hosts;
+  // Includes every host whose released_group_ids contain the group.
+  std::set<std::string> releasing_hosts;
+  // The host for which TakeoverGate::check_host_waits failed in the last takeover, or empty.
+  std::string awaited_host;
   // Why the VM does not run, and how often it has recently failed to start or crashed on each host.
   std::string reason;
   std::map<std::string, int> failure_counts;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/common/units.h"
+#include "controller/state/inventory.h"
 #include "protocol/bridges.h"
 #include "protocol/enum_names.h"
 #include "protocol/qemu_machine.h"
@@ -48,12 +49,6 @@ Result<> check_affinity_and_machine(const Host& host, const ResourceRequest& dem
   return check_machine(host, demand);
 }
 
-double compute_load_score(const Host& host) {
-  const double capacity = host.record.vm_memory_capacity_bytes();
-  const double memory_score = capacity == 0 ? 0 : kFullMemoryScore * host.load.memory_bytes / capacity;
-  return std::max<double>(host.load.vm_count, memory_score);
-}
-
 double compute_affinity_bonus(const Host& host, const ResourceRequest& demand) {
   const double count = std::ranges::count_if(
       demand.image_ids, [&](VolumeId image_id) { return host.load.clone_counts.contains(image_id); });
@@ -70,6 +65,25 @@ bool has_capacity(const Host& host, const ResourceRequest& demand) {
          (is_within_limit(host.load.vm_count + demand.vm_count, host.record.max_vm_count()) &&
           is_within_limit(host.load.memory_bytes + demand.memory_bytes,
                           host.record.vm_memory_capacity_bytes()));
+}
+
+double compute_load_score(const Host& host, const ResourceRequest& change) {
+  const double capacity = host.record.vm_memory_capacity_bytes();
+  const double memory_bytes = host.load.memory_bytes + change.memory_bytes;
+  return std::max<double>(host.load.vm_count + change.vm_count,
+                          capacity == 0 ? 0 : kFullMemoryScore * memory_bytes / capacity);
+}
+
+HostMap copy_hosts(const HostMap& hosts) {
+  HostMap copies;
+  for (const auto& [name, host] : hosts) {
+    Host& copy = *(copies[name] = std::make_shared<Host>());
+    Inventory::edit_without_saving(copy) = host->record;
+    copy.state = host->state;
+    copy.link_bytes_per_second = host->link_bytes_per_second;
+    copy.load = host->load;
+  }
+  return copies;
 }
 
 Result<> check_anti_affinity(const Host& host, const ResourceRequest& demand) {
@@ -100,11 +114,20 @@ ResourceRequest get_boot_demand(const Group& group) {
   return demand;
 }
 
+ResourceRequest get_boot_demand(const HostMap& hosts, const Group& group) {
+  ResourceRequest demand = get_boot_demand(group);
+  if (const auto host = hosts.find(group.record.preferred_host()); host != hosts.end()) {
+    demand.zone = host->second->record.zone();
+  }
+  return demand;
+}
+
 ResourceRequest get_migration_demand(const HostMap& hosts, const Group& group) {
   ResourceRequest demand = group.demand;
-  const auto source = hosts.find(group.record.owner().host());
-  demand.needs_memory_stream =
-      demand.memory_bytes > 0 && source != hosts.end() && source->second->link_bytes_per_second.has_value();
+  if (const auto source = hosts.find(group.record.owner().host()); source != hosts.end()) {
+    demand.needs_memory_stream = demand.memory_bytes > 0 && source->second->link_bytes_per_second.has_value();
+    demand.zone = source->second->record.zone();
+  }
   return demand;
 }
 
@@ -183,6 +206,9 @@ Result<std::shared_ptr<Host>> HostSelector::select_compatible_host(const Resourc
   const Entry* best_entry = nullptr;
   Rank best_rank;
   Result<> last_compatibility;
+  const auto is_other_zone = [&](const std::string& zone) {
+    return !demand.zone.empty() && zone != demand.zone;
+  };
   const auto consider_host = [&](const Entry& entry) {
     const std::string& name = entry.host->get_name();
     const auto failures = hints.failure_counts.find(name);
@@ -190,6 +216,7 @@ Result<std::shared_ptr<Host>> HostSelector::select_compatible_host(const Resourc
     rank.failure_count = failures == hints.failure_counts.end() ? 0 : failures->second;
     rank.is_not_preferred &= name != hints.preferred_host;
     rank.is_not_preferred |= hints.skips_busy_preferred_hosts && rank.is_at_migration_limit;
+    rank.is_in_other_zone = is_other_zone(entry.zone);
     rank.score -= compute_affinity_bonus(*entry.host, demand);
     if (name != hints.excluded_host && has_capacity(*entry.host, demand) &&
         (best_entry == nullptr || rank < best_rank) && (!hints.is_allowed || hints.is_allowed(*entry.host))) {
@@ -200,13 +227,14 @@ Result<std::shared_ptr<Host>> HostSelector::select_compatible_host(const Resourc
       }
     }
   };
-  const auto search_ranking = [&](VolumeId key, double max_bonus) {
-    const auto ranking = rankings_.find(key);
-    if (ranking == rankings_.end()) {
+  const auto search_ranking = [&](const auto& zone_rankings, VolumeId key, double max_bonus) {
+    const auto ranking = zone_rankings.find(key);
+    if (ranking == zone_rankings.end()) {
       return;
     }
     for (const auto& [rank, entry] : ranking->second) {
       Rank lowest_rank = rank;
+      lowest_rank.is_in_other_zone = is_other_zone(entry->zone);
       lowest_rank.score -= max_bonus;
       if (best_entry != nullptr && lowest_rank >= best_rank) {
         return;
@@ -217,10 +245,18 @@ Result<std::shared_ptr<Host>> HostSelector::select_compatible_host(const Resourc
   if (const auto preferred = entries_.find(hints.preferred_host); preferred != entries_.end()) {
     consider_host(preferred->second);
   }
-  for (const VolumeId image_id : demand.image_ids) {
-    search_ranking(image_id, kImageAffinityBonus);
+  // A host of the VM's zone ends the search of the other zones at their first entry.
+  for (const bool searches_other_zones : {false, true}) {
+    for (const auto& [zone, zone_rankings] : rankings_) {
+      if (is_other_zone(zone) != searches_other_zones) {
+        continue;
+      }
+      for (const VolumeId image_id : demand.image_ids) {
+        search_ranking(zone_rankings, image_id, kImageAffinityBonus);
+      }
+      search_ranking(zone_rankings, kAnyImage, 0);
+    }
   }
-  search_ranking(kAnyImage, 0);
 
   if (best_entry == nullptr && !last_compatibility) {
     return make_error(ErrorCode::kFailedPrecondition, "no destination host with capacity is compatible; {}",
@@ -259,10 +295,11 @@ void HostSelector::apply_changes() {
 void HostSelector::erase_entry(const std::string& name) {
   if (const auto node = entries_.extract(name)) {
     for (const VolumeId key : node.mapped().ranking_keys) {
-      const auto ranking = rankings_.find(key);
+      auto& zone_rankings = rankings_.at(node.mapped().zone);
+      const auto ranking = zone_rankings.find(key);
       ranking->second.erase(node.mapped().rank);
       if (ranking->second.empty()) {
-        rankings_.erase(ranking);
+        zone_rankings.erase(ranking);
       }
     }
   }
@@ -271,6 +308,7 @@ void HostSelector::erase_entry(const std::string& name) {
 void HostSelector::add_entry(const std::string& name, const std::shared_ptr<Host>& host) {
   auto& [stored_name, entry] = *entries_.try_emplace(name).first;
   entry.host = host;
+  entry.zone = host->record.zone();
   const auto avoidance = policy_.avoidance_ranks.find(name);
   const bool is_avoided = avoidance != policy_.avoidance_ranks.end();
   entry.rank = {.is_in_backoff = get_time() < host->backoff_end_time,
@@ -290,7 +328,7 @@ void HostSelector::add_entry(const std::string& name, const std::shared_ptr<Host
     }
   }
   for (const VolumeId key : entry.ranking_keys) {
-    rankings_[key].emplace(entry.rank, &entry);
+    rankings_[entry.zone][key].emplace(entry.rank, &entry);
   }
 }
 

@@ -38,11 +38,20 @@ struct PlacementHints {
 // Whether `demand` is within the host's limits of VMs and memory.
 bool has_capacity(const Host& host, const ResourceRequest& demand);
 
+// Returns the host's VM count, or 64 times the used share of its memory if that is higher. `change` is added
+// to its load first.
+double compute_load_score(const Host& host, const ResourceRequest& change = {});
+
+// Copies what placement reads, so that a plan can add its moves to the loads.
+HostMap copy_hosts(const HostMap& hosts);
+
 // Fails, naming the other VM, if the host has one that shares an anti-affinity group with `demand`.
 Result<> check_anti_affinity(const Host& host, const ResourceRequest& demand);
 
 // Returns the demand of a VM that is about to boot, and so does not depend on its previous boot.
 ResourceRequest get_boot_demand(const Group& group);
+// Likewise, with the zone of the VM's preferred host.
+ResourceRequest get_boot_demand(const HostMap& hosts, const Group& group);
 // Returns the demand of a group that is about to migrate from its owner.
 ResourceRequest get_migration_demand(const HostMap& hosts, const Group& group);
 
@@ -64,8 +73,8 @@ class HostSelector {
   HostSelector& operator=(const HostSelector&) = delete;
 
   // Returns the least loaded host with capacity; one that already has the base images counts as less loaded.
-  // Before the load, it compares the failure counts, the hosts' backoff, and whether they are preferred or
-  // avoided.
+  // Before the load, it compares the failure counts, the hosts' backoff, and whether they are preferred,
+  // avoided or in the demand's zone.
   // Fails with kLimitExceeded if the best hosts are all at incoming_limit, and with kFailedPrecondition if no
   // host has capacity. It takes logarithmic time for each changed host, and constant time for each better
   // host that lacks the memory, has failed, or has only some of several base images.
@@ -80,6 +89,7 @@ class HostSelector {
     bool is_in_backoff = false;
     bool is_not_preferred = false;
     bool is_avoided = false;
+    bool is_in_other_zone = false;
     bool is_at_migration_limit = false;
     int avoidance_rank = 0;
     double score = 0;
@@ -89,8 +99,9 @@ class HostSelector {
   };
   struct Entry {
     std::shared_ptr<Host> host;
-    // For a VM without hints or base images.
+    // For a VM without hints, zone or base images.
     Rank rank;
+    std::string zone;
     // The keys of the rankings that contain the host.
     std::vector<VolumeId> ranking_keys;
   };
@@ -110,8 +121,9 @@ class HostSelector {
   PlacementPolicy policy_;
   // The hosts that the policy accepts.
   std::map<std::string, Entry> entries_;
-  // Those below their VM limit, by the volume ID of a base image that they have, and under kAnyImage.
-  std::map<VolumeId, Ranking> rankings_;
+  // Those below their VM limit, by zone, and then by the volume ID of a base image that they have and under
+  // kAnyImage.
+  std::map<std::string, std::map<VolumeId, Ranking>> rankings_;
   std::set<std::pair<TimePoint, std::string>> backoff_ends_;
 };
 

@@ -253,7 +253,7 @@ void StorageRegistry::update_state(StorageServer& server) {
       ((state == v1::NODE_STATE_DOWN || has_failed_device) && server.record.is_declared_lost());
   // A device that keeps failing is replaced without waiting for the down timeout.
   const bool needs_replacement =
-      is_lost || server.record.is_decommissioning() ||
+      (is_lost && !zone_rebuild_delays_.is_delayed(server)) || server.record.is_decommissioning() ||
       (state == v1::NODE_STATE_QUARANTINED && absence > 2 * context_.options.node_timeout);
   if (state == server.state && needs_replacement == server.needs_replacement && is_lost == server.is_lost) {
     return;
@@ -281,6 +281,7 @@ void StorageRegistry::update_state(StorageServer& server) {
 
 Task<> StorageRegistry::detect_timeouts() {
   while (true) {
+    zone_rebuild_delays_.record_lost_zones(inventory_, context_.options.storage_down_timeout);
     for (auto& [server_id, server] : inventory_.servers) {
       // Inventory::add_absent_servers adds servers without a report.
       ids_by_name_[server.get_name()].insert(server_id);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/placement/zones.h"
 #include "controller/storage/shard_recovery.h"
 #include "protocol/witness.pb.h"
 
@@ -48,6 +49,7 @@ class StorageRegistry {
   std::optional<TimePoint> first_report_time_;
   // Also has the former names of a renamed server.
   std::map<std::string, std::set<ServerId>> ids_by_name_;
+  ZoneRebuildDelays zone_rebuild_delays_;
   TaskScope tasks_;
 };
 

@@ -62,11 +62,13 @@ struct LeadershipTerm {
   StorageRegistry storage_registry{context, layout_publisher, repair, scanner};
   CatalogRepair catalog_repair{context, logs, repair, storage_registry};
   PlacementMonitor placement_monitor{context, repair};
-  GroupManager groups{context, host_client, authority};
+  SharedReservations reservations;
+  RestartPlanner restart_planner{context, reservations};
+  GroupManager groups{context, host_client, authority, restart_planner};
   DiskResizer resizer{context, logs, authority, groups};
   DeletedLogCleaner deleted_log_cleaner{context, logs, authority, groups};
   UnrecordedGroups unrecorded_groups{context, host_client};
-  Reconciler reconciler{context, groups, unrecorded_groups, layout_publisher};
+  Reconciler reconciler{context, groups, unrecorded_groups, layout_publisher, takeover_gate, restart_planner};
   HostRegistry host_registry{context, host_client, run_leases, takeover_gate, reconciler};
   MigrationManager migrations{
       context,
@@ -76,7 +78,7 @@ struct LeadershipTerm {
       reconciler,
       vm_history,
       [this](const v1::Migration& migration) { drains.record_migration_end(migration); }};
-  DrainScheduler drains{context, host_client, host_registry, migrations};
+  DrainScheduler drains{context, host_client, host_registry, migrations, reservations};
   LoadMonitor load_monitor{context, migrations, drains};
   NameLocks disk_creations;
   NameLocks vm_creations;

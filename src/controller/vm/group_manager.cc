@@ -50,8 +50,13 @@ GroupLock::~GroupLock() {
   }
 }
 
-GroupManager::GroupManager(const TermContext& context, HostClient& host_client, OwnershipAuthority& authority)
-    : context_(context), inventory_(context.inventory), host_client_(host_client), authority_(authority) {}
+GroupManager::GroupManager(const TermContext& context, HostClient& host_client, OwnershipAuthority& authority,
+                           RestartPlanner& restart_planner)
+    : context_(context),
+      inventory_(context.inventory),
+      host_client_(host_client),
+      authority_(authority),
+      restart_planner_(restart_planner) {}
 
 Task<std::vector<GroupId>> GroupManager::wait_for_lost_vms() {
   while (lost_vm_ids_.empty()) {
@@ -488,7 +493,7 @@ Task<Result<wire::GroupStatus>> GroupManager::open_group(Group& group, std::stri
   co_return status;
 }
 
-Result<std::string> GroupManager::select_start_host(const Group& group) const {
+Result<std::string> GroupManager::select_start_host(const Group& group, StartCause cause) const {
   if (group.record.is_preferred_host_required()) {
     const auto host = inventory_.find_host(group.record.preferred_host());
     // A domain that is being adopted runs there without a run lease.
@@ -501,9 +506,22 @@ Result<std::string> GroupManager::select_start_host(const Group& group) const {
     return host && (*host)->is_reporting() ? Result<std::string>((*host)->get_name())
                                            : Failure(portable.error());
   }
-  const PlacementHints hints{.failure_counts = group.failure_counts,
-                             .preferred_host = group.record.preferred_host()};
-  const ResourceRequest demand = get_boot_demand(group);
+  PlacementHints hints{.failure_counts = group.failure_counts,
+                       .preferred_host = group.record.preferred_host()};
+  if (cause == StartCause::kCommand) {
+    return select_any_host(group, hints);
+  }
+  if (!restart_planner_.may_fit(group)) {
+    return restart_planner_.make_capacity_error(group);
+  }
+  restart_planner_.add_hints(group, hints);
+  Result<std::string> host_name = select_any_host(group, hints);
+  restart_planner_.record_selection(group, host_name.has_value());
+  return host_name;
+}
+
+Result<std::string> GroupManager::select_any_host(const Group& group, const PlacementHints& hints) const {
+  const ResourceRequest demand = get_boot_demand(inventory_.hosts, group);
   const auto selected = inventory_.host_selector.select_host(demand, hints);
   if (selected) {
     return (*selected)->get_name();
@@ -525,7 +543,13 @@ Result<std::string> GroupManager::select_start_host(const Group& group) const {
 
 Task<Result<wire::OpenMode>> GroupManager::select_start_mode(Group& group, StartCause cause) {
   const Duration lease_timeout = cause == StartCause::kCommand ? kLeaseExpiryTimeout : 0s;
-  CO_ASSIGN_OR_RETURN(const wire::OpenMode mode, co_await authority_.select_open_mode(group, lease_timeout));
+  const Result<wire::OpenMode> open_mode = co_await authority_.select_open_mode(group, lease_timeout);
+  if (!open_mode) {
+    // Its reservation would keep another VM down for as long as its owner lives, or its storage is down.
+    restart_planner_.remove_vm(group.get_id());
+    co_return open_mode;
+  }
+  const wire::OpenMode mode = *open_mode;
   if (cause == StartCause::kReconciliation && mode == wire::OPEN_MODE_ACQUIRE && group.record.epoch() != 0 &&
       group.record.unanswered_stop_epoch() == group.record.epoch()) {
     const auto record = inventory_.edit_record(group);
@@ -559,6 +583,9 @@ Task<Result<>> GroupManager::start_vm(Group& group, std::string host_name, Start
   // The key is the host's name.
   std::map<std::string, Error> failures;
   while (true) {
+    if (cause == StartCause::kReconciliation) {
+      co_await restart_planner_.plan_restart(group);
+    }
     CO_ASSIGN_OR_RETURN(const wire::OpenMode mode, co_await select_start_mode(group, cause));
     // A host that cannot boot the VM detaches it. Any other failure would recur on the next host.
     if (!failures.empty() && mode != wire::OPEN_MODE_ACQUIRE) {
@@ -568,7 +595,7 @@ Task<Result<>> GroupManager::start_vm(Group& group, std::string host_name, Start
     if (group.record.needs_restart() && (group.record.has_owner() || group.record.is_abandoned())) {
       count_vm_crash(inventory_, group);
     }
-    CO_ASSIGN_OR_RETURN(group.boot_host, host_name.empty() ? select_start_host(group) : host_name);
+    CO_ASSIGN_OR_RETURN(group.boot_host, host_name.empty() ? select_start_host(group, cause) : host_name);
     if (failures.contains(group.boot_host)) {
       co_return Failure(failures.at(group.boot_host));
     }
@@ -576,6 +603,7 @@ Task<Result<>> GroupManager::start_vm(Group& group, std::string host_name, Start
       std::ignore = co_await fetch_moved_definition(group, group.boot_host);
     }
     const auto status = co_await open_group(group, group.boot_host, mode);
+    restart_planner_.remove_vm(group.get_id());
     if (status) {
       break;
     }

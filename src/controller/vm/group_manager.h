@@ -2,6 +2,7 @@
 
 #include "controller/vm/close_sender.h"
 #include "controller/vm/ownership_authority.h"
+#include "controller/vm/restart_planner.h"
 
 namespace handoff::controller {
 
@@ -27,7 +28,8 @@ class GroupLock {
   Semaphore::Permit permit_;
 };
 
-// A command waits for a lease to expire, and not for the TakeoverGate's grace periods.
+// A command waits for a lease to expire, and not for the TakeoverGate's grace periods. It ignores
+// reservations.
 enum class StartCause { kCommand, kReconciliation };
 
 // Precondition: `record` has the disk.
@@ -38,7 +40,8 @@ inline void erase_disk_name(stored::Group& record, const std::string& disk_name)
 // Opens and closes groups on hosts. Every method that takes a Group& requires its lock.
 class GroupManager {
  public:
-  GroupManager(const TermContext& context, HostClient& host_client, OwnershipAuthority& authority);
+  GroupManager(const TermContext& context, HostClient& host_client, OwnershipAuthority& authority,
+               RestartPlanner& restart_planner);
 
   // Returns the VMs whose owner refresh_group has found to lack them since the last call. No report shows
   // that later.
@@ -131,12 +134,14 @@ class GroupManager {
   Task<std::optional<wire::GroupStatus>> wait_for_reported_open(const Group& group, const Host& host,
                                                                 TimePoint deadline);
   Task<Result<wire::OpenMode>> select_start_mode(Group& group, StartCause cause);
-  Result<std::string> select_start_host(const Group& group) const;
+  Result<std::string> select_start_host(const Group& group, StartCause cause) const;
+  Result<std::string> select_any_host(const Group& group, const PlacementHints& hints) const;
 
   const TermContext& context_;
   Inventory& inventory_;
   HostClient& host_client_;
   OwnershipAuthority& authority_;
+  RestartPlanner& restart_planner_;
   std::vector<GroupId> lost_vm_ids_;
   Condition vm_lost_;
   CloseSender close_sender_{inventory_, host_client_, authority_.get_reader()};

@@ -118,8 +118,12 @@ Task<Result<>> OwnershipAuthority::check_takeover(Group& group, wire::OpenMode m
   if (!leases.is_detached && inventory_.hosts.contains(leases.owner_name)) {
     names.push_back(leases.owner_name);
   }
-  for (const auto& [name, host] : inventory_.hosts) {
-    if (host->released_group_ids.contains(group.get_id()) && !contains_value(names, name)) {
+  std::erase_if(group.releasing_hosts, [&](const std::string& name) {
+    const auto host = inventory_.find_host(name);
+    return !host || !(*host)->released_group_ids.contains(group.get_id());
+  });
+  for (const std::string& name : group.releasing_hosts) {
+    if (!contains_value(names, name)) {
       names.push_back(name);
     }
   }

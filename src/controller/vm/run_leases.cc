@@ -17,7 +17,9 @@ bool is_successor(const stored::Host& record, const wire::HostStatus& status) {
          contains_value(status.predecessors().incarnations(), record.incarnation());
 }
 
-RunLeases::RunLeases(const TermContext& context) : inventory_(context.inventory) {
+RunLeases::RunLeases(const TermContext& context)
+    : inventory_(context.inventory),
+      max_short_duration_(std::max(context.options.node_timeout, wire::kMaxUnrecordedRunLease)) {
   const ControllerOptions& options = context.options;
   const Duration duration = std::max(options.node_timeout, Duration(inventory_.cluster.run_lease_ns()));
   const Duration restart_duration =
@@ -49,8 +51,9 @@ void RunLeases::record_report(const stored::Host& record, const wire::HostStatus
     lease.orphan_end_time = std::max(lease.orphan_end_time, lease.end_time);
   }
   // A new process shortens the deadlines of the guests that it adopts: see RunLease::inherit_deadline.
-  const bool has_restart_ended =
-      record.incarnation() != status.incarnation() || (is_first_report && !record.is_restarting());
+  const bool may_lack_restart = record.run_lease_bound() == stored::RUN_LEASE_BOUND_UNKNOWN;
+  const bool has_restart_ended = record.incarnation() != status.incarnation() ||
+                                 (is_first_report && may_lack_restart && !record.is_restarting());
   if (has_restart_ended && !status.is_restarting()) {
     lease.end_time = inherited_report_end_time_;
   }
@@ -72,6 +75,13 @@ void RunLeases::record_grant(const std::string& host_name, Duration duration) {
   end_time = std::max(end_time, get_time() + duration);
 }
 
+stored::RunLeaseBound RunLeases::get_bound(const wire::HostStatus& status) const {
+  const TimePoint short_end_time = std::max(get_time() + max_short_duration_, inherited_report_end_time_);
+  return status.is_restarting() || get_end_time(status.name()) > short_end_time
+             ? stored::RUN_LEASE_BOUND_LONG
+             : stored::RUN_LEASE_BOUND_SHORT;
+}
+
 TimePoint RunLeases::get_end_time(const std::string& host_name) const {
   const Lease lease = get_lease(host_name);
   return std::max(lease.end_time, lease.orphan_end_time);
@@ -86,8 +96,11 @@ RunLeases::Lease RunLeases::get_lease(const std::string& host_name) const {
     return entry->second;
   }
   const auto host = inventory_.find_host(host_name);
-  const bool has_orphans = host && (*host)->record.has_orphaned_run_lease();
-  return {inherited_end_time_, has_orphans ? inherited_end_time_ : TimePoint::min()};
+  const stored::Host& record = host ? (*host)->record : stored::Host::default_instance();
+  const TimePoint end_time = record.run_lease_bound() == stored::RUN_LEASE_BOUND_SHORT
+                                 ? inherited_report_end_time_
+                                 : inherited_end_time_;
+  return {end_time, record.has_orphaned_run_lease() ? end_time : TimePoint::min()};
 }
 
 }  // namespace handoff::controller

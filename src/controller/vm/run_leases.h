@@ -9,7 +9,9 @@ bool is_successor(const stored::Host& record, const wire::HostStatus& status);
 
 // Bounds the time for which the guests of each host may execute without a storage lease. That can exceed
 // the host's timeout: the lease may stem from another leader, from a record that the catalog has lost, or
-// from a process whose guests the current one does not know.
+// from a process whose guests the current one does not know. A long lease is granted only once the host's
+// record has RUN_LEASE_BOUND_LONG, so a new leader assumes none for a host with RUN_LEASE_BOUND_SHORT.
+// specs/lease_guest.pml checks these rules.
 class RunLeases {
  public:
   explicit RunLeases(const TermContext& context);
@@ -21,6 +23,9 @@ class RunLeases {
   // The servers remember the durations of earlier leaders, which the catalog may have lost.
   void record_storage_report(const wire::StorageStatus& status);
   void record_grant(const std::string& host_name, Duration duration);
+  // Returns the bound that the host's record must have before `status` is answered.
+  // Precondition: record_report has been called with `status`.
+  stored::RunLeaseBound get_bound(const wire::HostStatus& status) const;
 
   // For any guest of the host, which need not have a record.
   TimePoint get_end_time(const std::string& host_name) const;
@@ -39,6 +44,8 @@ class RunLeases {
   void save_durations(Duration duration, Duration restart_duration);
 
   Inventory& inventory_;
+  // The longest lease that this leader grants to a host that is not restarting.
+  const Duration max_short_duration_;
   TimePoint term_start_time_ = get_time();
   // The ends of the leases that earlier leaders may have granted for a report, and for any cause.
   TimePoint inherited_report_end_time_;

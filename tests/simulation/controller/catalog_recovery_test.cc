@@ -34,6 +34,29 @@ class CatalogRecoveryTest : public CatalogLossTest {
   }
 };
 
+TEST_F(CatalogRecoveryTest, RecoveryThatLosesTheRecordOfALongRunLeaseStillAssumesIt) {
+  const auto get_bound = [&] {
+    stored::Host record;
+    record.ParseFromString(create_backup().at("/handoff/hosts/host-1"));
+    return record.run_lease_bound();
+  };
+  guests.simulation = &simulation;
+  ASSERT_EQ(get_bound(), stored::RUN_LEASE_BOUND_SHORT);
+  lose_commands([&] {
+    const Future<bool> exited = hosts[1].request_stop();
+    ASSERT_TRUE(simulation.run_until([&] { return exited.is_ready(); }));
+    ASSERT_EQ(get_bound(), stored::RUN_LEASE_BOUND_LONG);
+  });
+  recover_catalog_and_logs();
+  EXPECT_EQ(get_bound(), stored::RUN_LEASE_BOUND_UNKNOWN);
+  EXPECT_TRUE(wait_until(
+      [&] {
+        confirm();
+        return guests.boot_counts["web"] == 2;
+      },
+      2min));
+}
+
 TEST_F(CatalogRecoveryTest, LeaderThatHeldTheLogLosesNothing) {
   lose_two_servers();
   EXPECT_TRUE(

@@ -16,7 +16,8 @@ ControllerTest::ControllerTest(FleetOptions options)
                            .shard_count = options.shard_count,
                            .platform = options.platform,
                            .has_identities = true,
-                           .controller_addresses = controllers.get_addresses()}) {
+                           .controller_addresses = controllers.get_addresses(),
+                           .zone_count = options.zone_count}) {
   options.vm_memory_capacities.resize(options.host_count);
   for (size_t index = 0; index < options.host_count; ++index) {
     const std::string name = fmt::format("host-{}", index);
@@ -32,6 +33,7 @@ ControllerTest::ControllerTest(FleetOptions options)
                                          .controller_addresses = controllers.get_addresses(),
                                          .cache = {.capacity_bytes = 4 * kMiB},
                                          .labels = {{"rack", std::to_string(index / 2)}},
+                                         .zone = get_zone_name(index, options.zone_count),
                                          .vm_memory_capacity_bytes = options.vm_memory_capacities[index],
                                          .max_vm_count = options.max_vm_count,
                                          .create_hypervisors = create_hypervisors},

@@ -23,6 +23,8 @@ struct FleetOptions {
   wire::Platform platform = wire::PLATFORM_PHYSICAL;
   // Of each host's link. 0 is unlimited.
   uint64_t host_bytes_per_second = 0;
+  // Unless it is 0, host i and server i are in "zone-<i % zone_count>".
+  size_t zone_count = 0;
 };
 
 // Production controllers, hosts and storage servers. Host i is "host-i" and has the label rack=<i / 2>.

@@ -109,6 +109,38 @@ TEST_F(RunLeaseTest, ProcessWithTheSameDataDirectoryEndsTheLease) {
   wait_for_replacement(10s);
 }
 
+TEST_F(RunLeaseTest, NewLeaderWaitsForALongLeaseOnlyWhereOneWasRecorded) {
+  create_vm("other", "host-1");
+  stop_host(0);
+  hosts[1].get_node().cut_power();
+  restart_leader();
+  EXPECT_TRUE(wait_until([&] { return guests.boot_counts["other"] == 2; }, 30s));
+  EXPECT_EQ(guests.boot_counts["web"], 1);
+  wait_for_replacement();
+}
+
+// The records of version 0.2 have no bound.
+TEST_F(RunLeaseTest, NewLeaderAssumesALongLeaseWithoutARecordedBound) {
+  stop_host(0);
+  const std::string key = "/handoff/hosts/host-0";
+  stored::Host record;
+  ASSERT_TRUE(record.ParseFromString(create_backup().at(key)));
+  ASSERT_EQ(record.run_lease_bound(), stored::RUN_LEASE_BOUND_LONG);
+  record.clear_run_lease_bound();
+  record.clear_is_restarting();
+  controllers.commit_records({{key, record.SerializeAsString()}});
+  wait_for_replacement();
+}
+
+TEST_F(RunLeaseTest, BoundIsShortAgainOnceTheRestartHasEnded) {
+  stop_host(0);
+  hosts[0].get_node().restart();
+  simulation.run_for(3s);
+  hosts[0].get_node().freeze();
+  restart_leader();
+  wait_for_replacement(25s);
+}
+
 TEST_F(RunLeaseTest, RestoreDoesNotEndTheRestartLease) {
   const Backup backup = create_backup();
   stop_host(0);

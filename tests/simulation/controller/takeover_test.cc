@@ -105,17 +105,57 @@ TEST_F(TakeoverTest, UnrecordedOwnerWithoutALeaseKeepsItsVm) {
   expect_no_restart();
 }
 
+TEST_F(TakeoverTest, OutageOfARackForUnder15SecondsRestartsNoVm) {
+  for (const size_t host_count : {2, 3}) {
+    for (Duration outage = 5s; outage <= 15s; outage += 1250ms) {
+      isolate_hosts(host_count);
+      simulation.run_for(outage);
+      topology.heal_partitions();
+      expect_no_restart();
+    }
+  }
+}
+
 TEST_F(TakeoverTest, RackThatVanishesIsTakenOverMoreSlowly) {
+  isolate_hosts(3);
+  simulation.run_for(15s);
+  EXPECT_THAT(get_vm("host-0").reason(), HasSubstr("3 hosts vanished"));
+  EXPECT_EQ(guests.boot_counts["host-0"], 1);
+  simulation.run_for(7s);
+  EXPECT_EQ(guests.boot_counts["host-0"], 2);
+  EXPECT_EQ(guests.boot_counts["host-2"], 2);
+}
+
+TEST_F(TakeoverTest, OutageThatHidesMostHostsRestartsNoVm) {
   isolate_hosts(4);
-  simulation.run_for(30s);
+  simulation.run_for(5min);
   EXPECT_THAT(get_vm("host-0").reason(), HasSubstr("4 hosts vanished"));
+  restart_leader();
+  simulation.run_for(5min);
   topology.heal_partitions();
   expect_no_restart();
+}
 
+TEST_F(TakeoverTest, HostsThatRemainDownAfterAnOutageOfMostHostsAreTakenOver) {
   isolate_hosts(4);
-  simulation.run_for(40s);
+  simulation.run_for(1min);
+  topology.reconnect_node(hosts[2].get_node());
+  topology.reconnect_node(hosts[3].get_node());
+  simulation.run_for(20s);
   EXPECT_EQ(guests.boot_counts["host-0"], 2);
-  EXPECT_EQ(guests.boot_counts["host-3"], 2);
+  EXPECT_EQ(guests.boot_counts["host-1"], 2);
+  EXPECT_EQ(guests.boot_counts["host-2"], 1);
+}
+
+TEST_F(TakeoverTest, HostsThatFailedEarlierDoNotMakeAnOutageOfMostHosts) {
+  for (size_t index = 0; index < 3; ++index) {
+    hosts[index].get_node().cut_power();
+    simulation.run_for(30s);
+  }
+  hosts[3].get_node().cut_power();
+  restart_leader();
+  simulation.run_for(30s);
+  EXPECT_TRUE(is_running_as_recorded("host-3"));
 }
 
 TEST_F(TakeoverTest, FirstHostToReturnDoesNotReceiveTheVmsOfTheOthers) {

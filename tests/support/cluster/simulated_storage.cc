@@ -74,6 +74,7 @@ SimulatedStorage::SimulatedStorage(Simulation& simulation, SimulatedStorageOptio
                {.name = name,
                 .data_directory = "/storage",
                 .listen_address = name + ":7000",
+                .zone = get_zone_name(index, options.zone_count),
                 .platform = options.platform,
                 .controller_addresses = options.controller_addresses,
                 .capacity_bytes = options.capacity_bytes,

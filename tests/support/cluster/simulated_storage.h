@@ -33,7 +33,13 @@ struct SimulatedStorageOptions {
   bool has_identities = false;
   // The servers report to these controllers, if there are any.
   std::vector<std::string> controller_addresses{};
+  // Unless it is 0, server i is in "zone-<i % zone_count>".
+  size_t zone_count = 0;
 };
+
+inline std::string get_zone_name(size_t node_index, size_t zone_count) {
+  return zone_count == 0 ? "" : "zone-" + std::to_string(node_index % zone_count);
+}
 
 struct SimulatedVolumeOptions {
   uint64_t size = kGiB;

@@ -10,7 +10,7 @@ namespace {
 // The rules of docs/concepts/placement.md, applied to every host.
 Result<std::string> select_by_brute_force(const HostMap& hosts, const PlacementPolicy& policy,
                                           const ResourceRequest& demand, PlacementHints hints) {
-  std::set<std::tuple<int, bool, bool, bool, bool, int, double, std::string>> ranks;
+  std::set<std::tuple<int, bool, bool, bool, bool, bool, int, double, std::string>> ranks;
   for (const auto& [name, host] : hosts) {
     if (!policy.accepts_host(*host) || name == hints.excluded_host || !check_destination(*host, demand)) {
       continue;
@@ -25,9 +25,10 @@ Result<std::string> select_by_brute_force(const HostMap& hosts, const PlacementP
     const int avoidance_rank = policy.avoidance_ranks.contains(name) ? policy.avoidance_ranks.at(name) : 0;
     ranks.emplace(hints.failure_counts[name], get_time() < host->backoff_end_time,
                   name != hints.preferred_host && !policy.preferred_hosts.contains(name), avoidance_rank > 0,
+                  !demand.zone.empty() && demand.zone != host->record.zone(),
                   policy.incoming_limit.is_reached(host->incoming_migrations), avoidance_rank, score, name);
   }
-  if (ranks.empty() || std::get<4>(*ranks.begin())) {
+  if (ranks.empty() || std::get<5>(*ranks.begin())) {
     return make_error(ranks.empty() ? ErrorCode::kFailedPrecondition : ErrorCode::kLimitExceeded, "no host");
   }
   return std::get<std::string>(*ranks.begin());
@@ -36,6 +37,8 @@ Result<std::string> select_by_brute_force(const HostMap& hosts, const PlacementP
 class HostSelectorTest : public LeaderFixture {
  protected:
   std::string draw_name() { return fmt::format("host-{}", random() % host_count); }
+
+  std::string draw_zone() { return std::array{"", "a", "b"}[random() % 3]; }
 
   HostNameSet draw_names() {
     HostNameSet names;
@@ -55,6 +58,7 @@ class HostSelectorTest : public LeaderFixture {
       demand.vm_name = fmt::format("vm-{}", random());
       demand.anti_affinity_groups = {fmt::format("group-{}", random() % 2)};
     }
+    demand.zone = draw_zone();
     return demand;
   }
 
@@ -70,6 +74,7 @@ class HostSelectorTest : public LeaderFixture {
     }
     host->state = random() % 8 == 0 ? v1::NODE_STATE_DOWN : v1::NODE_STATE_UP;
     Inventory::edit_without_saving(*host).set_is_cordoned(random() % 8 == 0);
+    Inventory::edit_without_saving(*host).set_zone(draw_zone());
     host->incoming_migrations.total = random() % 4;
     host->incoming_migrations.idle = host->incoming_migrations.total * (random() % 2);
     if (random() % 4 == 0) {

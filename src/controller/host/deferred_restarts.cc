@@ -1,0 +1,99 @@
+#include "controller/host/deferred_restarts.h"
+
+#include "base/common/log.h"
+
+namespace handoff::controller {
+namespace {
+
+constexpr Duration kHostWaitCheckInterval = 250ms;
+constexpr Duration kCapacityCheckInterval = 1s;
+
+}  // namespace
+
+DeferredRestarts::DeferredRestarts(Inventory& inventory, TakeoverGate& takeover_gate, RestartPlanner& planner,
+                                   std::function<void(GroupId)> request_reconciliation)
+    : inventory_(inventory),
+      takeover_gate_(takeover_gate),
+      planner_(planner),
+      request_reconciliation_(std::move(request_reconciliation)) {
+  tasks_.spawn(check_waits_forever());
+}
+
+bool DeferredRestarts::try_defer_restart(const Group& group) {
+  if (!is_without_host(inventory_, group) || !group.record.opening_host().empty()) {
+    return false;
+  }
+  if (!group.awaited_host.empty()) {
+    if (!ids_by_host_.contains(group.awaited_host)) {
+      log_info("restarts wait: host={} reason={:?}", group.awaited_host, group.reason);
+    }
+    ids_by_host_[group.awaited_host].insert(group.get_id());
+  } else if (!planner_.may_fit(group)) {
+    ids_without_capacity_.insert(group.get_id());
+  } else {
+    return false;
+  }
+  vm_added_.notify_all();
+  return true;
+}
+
+Task<> DeferredRestarts::check_waits_forever() {
+  for (TimePoint capacity_check_time = get_time();;) {
+    if (ids_by_host_.empty() && ids_without_capacity_.empty()) {
+      co_await vm_added_.wait();
+    }
+    co_await sleep_for(kHostWaitCheckInterval);
+    check_host_waits();
+    if (!ids_without_capacity_.empty() && get_time() >= capacity_check_time) {
+      capacity_check_time = get_time() + kCapacityCheckInterval;
+      planner_.refresh_plan();
+      end_waits(ids_without_capacity_, [this](const Group& group) { return !planner_.may_fit(group); });
+    }
+  }
+}
+
+void DeferredRestarts::check_host_waits() {
+  for (auto entry = ids_by_host_.begin(); entry != ids_by_host_.end();) {
+    auto& [host_name, group_ids] = *entry;
+    const auto host = inventory_.find_host(host_name).value_or(nullptr);
+    if (!host || !host->is_timed_out) {
+      std::ranges::for_each(std::exchange(group_ids, {}), request_reconciliation_);
+    } else if (const Result<> waits = takeover_gate_.check_host_waits(*host); !waits) {
+      end_waits(group_ids, [&](Group& group) {
+        group.reason = waits.error().message;
+        return true;
+      });
+    } else {
+      tasks_.spawn(end_host_wait(host, std::exchange(group_ids, {})));
+    }
+    entry = group_ids.empty() ? ids_by_host_.erase(entry) : std::next(entry);
+  }
+}
+
+Task<> DeferredRestarts::end_host_wait(std::shared_ptr<Host> host, GroupIds group_ids) {
+  co_await takeover_gate_.probe_host(std::move(host));
+  planner_.refresh_plan();
+  end_waits(group_ids, [this](Group& group) {
+    if (planner_.may_fit(group)) {
+      return false;
+    }
+    group.reason = planner_.make_capacity_error(group).value().message;
+    return true;
+  });
+  ids_without_capacity_.merge(group_ids);
+  vm_added_.notify_all();
+}
+
+void DeferredRestarts::end_waits(GroupIds& group_ids, const std::function<bool(Group&)>& keeps_waiting) {
+  std::erase_if(group_ids, [&](GroupId group_id) {
+    const auto entry = inventory_.groups.find(group_id);
+    if (entry != inventory_.groups.end() && is_without_host(inventory_, *entry->second) &&
+        keeps_waiting(*entry->second)) {
+      return false;
+    }
+    request_reconciliation_(group_id);
+    return true;
+  });
+}
+
+}  // namespace handoff::controller
