@@ -10,6 +10,7 @@
 #include "tools/bench/run/provisioning.h"
 #include "tools/bench/run/qemu_guests.h"
 #include "tools/bench/run/schedule.h"
+#include "tools/bench/run/zone_traffic.h"
 
 namespace handoff::bench {
 namespace {
@@ -69,6 +70,7 @@ Result<> run_load(RunContext& context, Sampler& sampler) {
   context.record.lock()->set_warmup_start_time_ns(get_wall_time_ns());
   RETURN_IF_ERROR(context.cancellation.sleep_for(scenario.warmup_duration));
   context.record.lock()->set_warmup_end_time_ns(get_wall_time_ns());
+  record_zone_traffic(context);
   const TimePoint origin = TimePoint::clock::now();
 
   std::deque<FaultRunner> fault_runners;
@@ -91,6 +93,7 @@ Result<> run_load(RunContext& context, Sampler& sampler) {
     result = context.cancellation.sleep_for(scenario.cooldown_duration);
   }
   context.record.lock()->set_load_end_time_ns(get_wall_time_ns());
+  record_zone_traffic(context);
   RETURN_IF_ERROR(result);
   for (FaultRunner& runner : fault_runners) {
     RETURN_IF_ERROR(runner.restart_remaining_nodes());

@@ -55,7 +55,8 @@ Result<Output> start_cluster(Invocation& invocation) {
       .controller_count = invocation.get_integer("--controllers"),
       .storage_count = invocation.get_integer("--storage"),
       .host_count = invocation.get_integer("--hosts"),
-      .use_tls = invocation.has_argument("--no-tls") ? std::optional(false) : std::nullopt};
+      .use_tls = invocation.has_argument("--no-tls") ? std::optional(false) : std::nullopt,
+      .zone_count = invocation.get_integer("--zones")};
   ASSIGN_OR_RETURN(const auto local_cluster, LocalCluster::configure(invocation.get_string("--dir"), spec));
   catch_interrupts();
   cluster::StartOptions options = make_start_options(invocation);
@@ -97,6 +98,12 @@ Result<Output> stop_cluster(Invocation& invocation) {
       .set_text(text);
 }
 
+Result<Output> kill_nodes(Invocation& invocation) {
+  ASSIGN_OR_RETURN(const auto local_cluster, open_local_cluster(invocation));
+  ASSIGN_OR_RETURN(const auto killed_names, local_cluster.kill_nodes(invocation.get_strings("TARGET")));
+  return Output().set_field("killed_nodes", killed_names);
+}
+
 Result<Output> show_status(Invocation& invocation) {
   if (invocation.has_argument("--dir")) {
     ASSIGN_OR_RETURN(const auto local_cluster, open_local_cluster(invocation));
@@ -130,6 +137,8 @@ Parameters make_start_parameters() {
       {"--storage", make_count_type(cluster::kMinStorageCount), "Number of storage servers (default: 3)"},
       {"--controllers", make_count_type(1), "Number of controllers (default: 1)"},
       {"--etcd", make_choice_type({"1", "3"}), "Number of etcd members (default: 1)"},
+      {"--zones", make_integer_type(1, cluster::kMaxZoneCount),
+       "Node i of each role is in zone-(i modulo this number) (default: no zones)"},
       {"--no-tls", kFlagType, "For measurements: any local user can then control the cluster"},
       {"--platform", make_choice_type({"physical", "virtual"}),
        "The platform that hosts and storage servers declare (default: physical)"},
@@ -141,7 +150,7 @@ Parameters make_start_parameters() {
   }
   parameters.push_back({"--node-option",
                         {"NODE:KEY=VALUE", validate_node_option},
-                        "Pass --KEY=VALUE to one node",
+                        "Pass --KEY=VALUE to one node, or to the daemons of one zone",
                         Arity::kZeroOrMore});
   return parameters;
 }
@@ -180,6 +189,12 @@ CommandGroup make_cluster_commands() {
                .run = delete_unrecorded,
                .notes = "A group's guest ends, and its disks stay. A volume's data is lost; 'handoff storage "
                         "export' saves it first."},
+              {.verb = "kill",
+               .help = "Crash nodes or whole zones of a local cluster",
+               .parameters = {{"TARGET", kNameType, "Names of nodes or zones", Arity::kOneOrMore}, directory},
+               .examples = {"zone-1", "host-0 storage-2 --dir /tmp/demo"},
+               .run = kill_nodes,
+               .notes = "Their guests lose their unflushed writes. 'handoff cluster up' restarts the nodes."},
               {.verb = "down",
                .help = "Flush and stop a local cluster, and keep its data",
                .parameters = {directory,

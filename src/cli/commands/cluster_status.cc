@@ -45,6 +45,7 @@ Output make_node_row(const cluster::Node& node, const v1::Node* report) {
   return Output(report == nullptr ? v1::Node() : *report)
       .set_field("name", node.name)
       .set_field("role", std::string(get_role_name(node.role)))
+      .set_field("zone", node.zone.empty() && report != nullptr ? report->zone() : node.zone)
       .set_field("state", get_node_state(node, report))
       .set_field("address", node.api_address.empty() ? node.listen_address : node.api_address)
       .set_field("pid", node.pid ? Output::Value(static_cast<uint64_t>(*node.pid)) : nullptr)

@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "base/common/names.h"
+#include "base/common/units.h"
 #include "base/uring/system_call.h"
 #include "cli/client/atomic_file.h"
 #include "cli/client/private_directory.h"
@@ -112,9 +113,11 @@ Result<NodeRecord*> ClusterState::find_node(const std::string& name) {
 }
 
 Node ClusterState::describe_node(const NodeRecord& node) const {
+  const size_t node_index = parse_integer(node.name().substr(node.name().rfind('-') + 1)).value_or(0);
   return {
       .name = node.name(),
       .role = get_role(node),
+      .zone = get_zone_name(node_index, record.zone_count()),
       .listen_address = format_loopback_address(node.listen_port()),
       .api_address = node.api_port() == 0 ? "" : format_loopback_address(node.api_port()),
       .metrics_address = format_loopback_address(node.metrics_port()),

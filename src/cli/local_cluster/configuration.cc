@@ -40,6 +40,11 @@ Result<> check_fixed_settings(const ClusterState& state, const ClusterSpec& spec
                       "the cluster in {} has etcd_count={}, which cannot change", state.directory,
                       etcd_count);
   }
+  if (spec.zone_count && spec.zone_count != state.record.zone_count()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the cluster in {} has zone_count={}, which cannot change", state.directory,
+                      state.record.zone_count());
+  }
   if (spec.use_tls && spec.use_tls != state.record.use_tls()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the cluster in {} was created {} TLS, which cannot change", state.directory,
@@ -64,6 +69,7 @@ Result<ClusterState> load_or_create_state(const std::string& directory, const Cl
   std::random_device random;
   state.record.set_cluster_id(fmt::format("{:08x}{:08x}", random(), random()));
   state.record.set_use_tls(spec.use_tls.value_or(true));
+  state.record.set_zone_count(spec.zone_count.value_or(0));
   return state;
 }
 

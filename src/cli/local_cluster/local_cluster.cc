@@ -1,7 +1,9 @@
 #include "cli/local_cluster/local_cluster.h"
 
 #include <filesystem>
+#include <set>
 
+#include "base/common/names.h"
 #include "cli/client/private_directory.h"
 #include "cli/local_cluster/configuration.h"
 #include "cli/local_cluster/shutdown.h"
@@ -114,6 +116,28 @@ Result<> LocalCluster::stop_node(const std::string& name, Duration timeout) cons
   ASSIGN_OR_RETURN(const NodeRecord* const record, state.find_node(name));
   RETURN_IF_ERROR(stop_nodes_in_order({record}, timeout));
   return {};
+}
+
+Result<std::vector<std::string>> LocalCluster::kill_nodes(const std::vector<std::string>& targets) const {
+  ASSIGN_OR_RETURN(const ClusterState state, ClusterState::load(directory_));
+  std::vector<const NodeRecord*> records;
+  std::vector<std::string> names;
+  std::set<std::string> unknown_targets(targets.begin(), targets.end());
+  for (const NodeRecord& record : state.record.nodes()) {
+    const Node node = state.describe_node(record);
+    if (std::ranges::count(targets, node.name) + std::ranges::count(targets, node.zone) > 0) {
+      records.push_back(&record);
+      names.push_back(node.name);
+      unknown_targets.erase(node.name);
+      unknown_targets.erase(node.zone);
+    }
+  }
+  if (!unknown_targets.empty()) {
+    return make_error(ErrorCode::kNotFound, "the cluster in {} has no node or zone {}", directory_,
+                      quote_text(*unknown_targets.begin()));
+  }
+  RETURN_IF_ERROR(stop_nodes_in_order(records, 0s));
+  return names;
 }
 
 Result<> LocalCluster::signal_node(const std::string& name, int signal_number) const {

@@ -11,6 +11,7 @@ namespace handoff::cluster {
 
 inline constexpr size_t kMinStorageCount = 3;
 inline constexpr size_t kMaxNodeCountPerRole = 2000;
+inline constexpr size_t kMaxZoneCount = 16;
 
 // An absent value keeps that of an existing cluster. A new one has 1 etcd member, 1 controller, 3 storage
 // servers, 2 hosts and TLS. A count never removes nodes. etcd_count (1 or 3) and use_tls cannot change.
@@ -20,13 +21,15 @@ struct ClusterSpec {
   std::optional<size_t> storage_count;
   std::optional<size_t> host_count;
   std::optional<bool> use_tls;
+  // The nodes of each role are distributed over the zones round-robin. It cannot change either.
+  std::optional<size_t> zone_count;
 };
 
 // Daemon flags without their dashes: {"cache-size", "4G"}, {"advertise", "127.0.0.1:9000"}.
 using DaemonOptions = std::map<std::string, std::string>;
 
 struct StartOptions {
-  // The key is a role name or a node name; a node's options take precedence over those of its role. They
+  // The key names a role, a zone or a node, in ascending precedence. A zone's options skip etcd. They
   // are added to the stored options, and an empty value removes one. They apply to the nodes that start
   // from now on, and are discarded if this start fails.
   std::map<std::string, DaemonOptions> daemon_options;
@@ -69,6 +72,9 @@ class LocalCluster {
   // Sends SIGTERM, and SIGKILL after `timeout`; only SIGKILL if that is 0, and to etcd. Waits until the
   // process has ended. Succeeds if the node is down.
   Result<> stop_node(const std::string& name, Duration timeout = 1min) const;
+  // Sends SIGKILL to the named nodes, and to those of the named zones. Returns their names once they have
+  // ended.
+  Result<std::vector<std::string>> kill_nodes(const std::vector<std::string>& targets) const;
   // Returns kFailedPrecondition if the node is down.
   Result<> signal_node(const std::string& name, int signal_number) const;
 

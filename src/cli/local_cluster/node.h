@@ -18,10 +18,16 @@ constexpr std::string_view get_role_name(NodeRole role) {
   return std::array{"etcd", "controller", "storage", "host"}.at(static_cast<size_t>(role));
 }
 
+// Returns the zone of the node "<role>-<node_index>", which is empty if zone_count is 0.
+inline std::string get_zone_name(size_t node_index, size_t zone_count) {
+  return zone_count == 0 ? "" : "zone-" + std::to_string(node_index % zone_count);
+}
+
 struct Node {
   // "<role>-<index>".
   std::string name;
   NodeRole role = NodeRole::kHost;
+  std::string zone;
   // For connections from other daemons; for etcd, from the other members.
   std::string listen_address;
   // The gRPC API of etcd or of a controller. Empty for the other roles.

@@ -51,6 +51,9 @@ DaemonOptions make_daemon_options(const ClusterState& state, const Node& node) {
   if (node.role == NodeRole::kController) {
     options["api-listen"] = node.api_address;
   }
+  if (node.role != NodeRole::kController && !node.zone.empty()) {
+    options["zone"] = node.zone;
+  }
   if (node.role == NodeRole::kHost) {
     options["socket-dir"] = node.socket_directory;
   }
@@ -87,6 +90,16 @@ DaemonOptions make_default_options(const ClusterState& state, NodeRole role) {
   return options;
 }
 
+// Returns a node whose assigned options stand for those of a role, a zone or a node.
+std::string get_example_node_name(const ClusterState& state, const std::string& target) {
+  for (size_t index = 0; index < state.record.zone_count(); ++index) {
+    if (target == get_zone_name(index, state.record.zone_count())) {
+      return "host-0";
+    }
+  }
+  return std::ranges::count(kNodeRoles, target, get_role_name) > 0 ? target + "-0" : target;
+}
+
 Result<std::string> get_program_path(NodeRole role) {
   if (role == NodeRole::kEtcd) {
     return "etcd";
@@ -98,8 +111,7 @@ Result<std::string> get_program_path(NodeRole role) {
 
 Result<> merge_daemon_options(ClusterState& state, const std::map<std::string, DaemonOptions>& options) {
   for (const auto& [target, values] : options) {
-    const bool is_role = std::ranges::count(kNodeRoles, target, get_role_name) > 0;
-    ASSIGN_OR_RETURN(const NodeRecord* const node, state.find_node(is_role ? target + "-0" : target));
+    ASSIGN_OR_RETURN(const NodeRecord* const node, state.find_node(get_example_node_name(state, target)));
     const DaemonOptions assigned_options = make_assigned_options(state, state.describe_node(*node));
     for (const auto& [key, value] : values) {
       RETURN_IF_ERROR(validate_name("option", key));
@@ -122,7 +134,8 @@ Result<std::vector<std::string>> make_node_arguments(const ClusterState& state, 
   // In descending precedence, because insert keeps an existing value.
   DaemonOptions options = make_assigned_options(state, node);
   const auto& stored_options = state.record.daemon_options();
-  for (const std::string& target : {node.name, std::string(get_role_name(node.role))}) {
+  const std::string zone = node.role == NodeRole::kEtcd ? "" : node.zone;
+  for (const std::string& target : {node.name, zone, std::string(get_role_name(node.role))}) {
     if (const auto stored = stored_options.find(target); stored != stored_options.end()) {
       options.insert(stored->second.values().begin(), stored->second.values().end());
     }

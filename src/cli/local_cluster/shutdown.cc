@@ -75,10 +75,8 @@ Result<std::vector<std::string>> terminate_nodes(const std::vector<const NodeRec
 
 Result<std::vector<std::string>> stop_nodes_in_order(const std::vector<const NodeRecord*>& nodes,
                                                      Duration timeout) {
-  // A frozen node would delay those that are stopped before it.
-  if (timeout > 0s) {
-    RETURN_IF_ERROR(signal_nodes(nodes, SIGCONT));
-  }
+  // A frozen node would delay those that are stopped before it. Killed nodes all fail at the same time.
+  RETURN_IF_ERROR(signal_nodes(nodes, timeout > 0s ? SIGCONT : SIGKILL));
   std::map<NodeRole, std::vector<const NodeRecord*>> nodes_by_role;
   for (const NodeRecord* node : nodes) {
     nodes_by_role[get_role(*node)].push_back(node);

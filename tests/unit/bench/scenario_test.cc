@@ -62,6 +62,7 @@ TEST(ScenarioTest, AcceptsByteOrderMarkCrlfAndAnyLetterCase) {
 TEST(ScenarioTest, NamesLineAndCauseOfEachError) {
   const std::tuple<std::string_view, int, std::string> cases[] = {
       {"rat = 5", 5, "unknown key"},
+      {"[[fault]]\nkind = 'kill'\ntarget = 'zone-0'", 7, "not a node of the fleet, a zone"},
       {"read_share = 1.5", 5, "above the maximum"},
       {"hosts = '2-4'", 5, "within 0-3"},
       {"hosts = '1,0-2'", 5, "listed twice"},

@@ -143,6 +143,7 @@ Result<> FaultRunner::inject_fault(const v1::Migration& migration, FaultEvent& e
     ASSIGN_OR_RETURN(displaced_vms, list_vms_on(targets));
   }
   auto injection = std::make_unique<Injection>(context_, fault_, targets, std::move(peers));
+  event.set_start_time_ns(get_wall_time_ns());
   RETURN_IF_ERROR(injection->apply_fault());
   report_start_();
   event.mutable_targets()->Add(targets.begin(), targets.end());
@@ -152,7 +153,9 @@ Result<> FaultRunner::inject_fault(const v1::Migration& migration, FaultEvent& e
     return {};
   }
 
-  RETURN_IF_ERROR(wait_for_takeover(displaced_vms, targets));
+  if (fault_.waits_for_takeover) {
+    RETURN_IF_ERROR(wait_for_takeover(displaced_vms, targets, event));
+  }
   RETURN_IF_ERROR(context_.cancellation.sleep_for(fault_.duration));
   RETURN_IF_ERROR(fault_.kind == FaultKind::kDelayedDelivery ? deliver_held_data(*injection, event)
                                                              : injection->revert_fault());
@@ -201,19 +204,33 @@ Result<std::vector<std::string>> FaultRunner::list_vms_on(const NodeNames& hosts
   return names;
 }
 
+Result<> FaultRunner::wait_until_running_elsewhere(const std::string& vm_name,
+                                                   const NodeNames& former_hosts) const {
+  return context_.wait_until([&]() -> Result<> {
+    ASSIGN_OR_RETURN(const v1::Vm vm,
+                     context_.client.call(client::kGetVm, client::make_name_request(vm_name)));
+    if (vm.state() != v1::VM_STATE_RUNNING || former_hosts.contains(vm.host())) {
+      return make_error(ErrorCode::kUnavailable,
+                        "no other host has taken over vm {}: host={} state={} reason={}", vm_name, vm.host(),
+                        wire::get_enum_name(vm.state()), vm.reason());
+    }
+    return {};
+  });
+}
+
 Result<> FaultRunner::wait_for_takeover(const std::vector<std::string>& vm_names,
-                                        const NodeNames& former_hosts) const {
-  for (const std::string& name : vm_names) {
-    RETURN_IF_ERROR(context_.wait_until([&]() -> Result<> {
-      ASSIGN_OR_RETURN(const v1::Vm vm,
-                       context_.client.call(client::kGetVm, client::make_name_request(name)));
-      if (vm.state() != v1::VM_STATE_RUNNING || former_hosts.contains(vm.host())) {
-        return make_error(ErrorCode::kUnavailable,
-                          "no other host has taken over vm {}: host={} state={} reason={}", name, vm.host(),
-                          wire::get_enum_name(vm.state()), vm.reason());
-      }
-      return check_initial_dirty_data(context_, name);
-    }));
+                                        const NodeNames& former_hosts, FaultEvent& event) const {
+  // A VM may have arrived on a target between the first listing and the fault.
+  ASSIGN_OR_RETURN(const std::vector<std::string> later_names, list_vms_on(former_hosts));
+  std::set<std::string> displaced_names(vm_names.begin(), vm_names.end());
+  displaced_names.insert(later_names.begin(), later_names.end());
+  for (const std::string& name : displaced_names) {
+    RETURN_IF_ERROR(wait_until_running_elsewhere(name, former_hosts));
+    event.add_displaced_vms(name);
+  }
+  event.set_takeover_end_time_ns(get_wall_time_ns());
+  for (const std::string& name : displaced_names) {
+    RETURN_IF_ERROR(context_.wait_until([&] { return check_initial_dirty_data(context_, name); }));
   }
   return {};
 }

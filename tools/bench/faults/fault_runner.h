@@ -23,7 +23,9 @@ class FaultRunner {
   Result<> inject_fault(const v1::Migration& migration, FaultEvent& event);
   Result<> deliver_held_data(Injection& injection, FaultEvent& event);
   Result<std::vector<std::string>> list_vms_on(const NodeNames& hosts) const;
-  Result<> wait_for_takeover(const std::vector<std::string>& vm_names, const NodeNames& former_hosts) const;
+  Result<> wait_for_takeover(const std::vector<std::string>& vm_names, const NodeNames& former_hosts,
+                             FaultEvent& event) const;
+  Result<> wait_until_running_elsewhere(const std::string& vm_name, const NodeNames& former_hosts) const;
 
   RunContext& context_;
   Sampler& sampler_;

@@ -33,6 +33,14 @@ Result<Candidates> list_ownership_servers(const RunContext& context, const std::
   return names;
 }
 
+Result<Candidates> list_nodes_in_leader_zone(const RunContext& context, NodeRole role) {
+  ASSIGN_OR_RETURN(const Candidates leaders, find_leader(context, NodeRole::kController));
+  const auto zones = context.scenario.fleet.list_node_zones();
+  Candidates names = context.scenario.fleet.list_node_names(role);
+  std::erase_if(names, [&](const std::string& name) { return zones.at(name) != zones.at(leaders.front()); });
+  return names;
+}
+
 Result<Candidates> list_candidates(const RunContext& context, const NodeSelector& selector,
                                    const v1::Migration& migration) {
   switch (selector.kind) {
@@ -42,6 +50,8 @@ Result<Candidates> list_candidates(const RunContext& context, const NodeSelector
       return Candidates{migration.source_host()};
     case NodeSelector::Kind::kDestination:
       return Candidates{migration.destination_host()};
+    case NodeSelector::Kind::kLeaderZone:
+      return list_nodes_in_leader_zone(context, selector.role);
     case NodeSelector::Kind::kOneOfRole:
       if (selector.role == NodeRole::kController || selector.role == NodeRole::kEtcd) {
         return find_leader(context, selector.role);

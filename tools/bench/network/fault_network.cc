@@ -60,4 +60,9 @@ DeliveryCounters FaultNetwork::get_counters() {
   return shards_->run_and_wait(0, [&]() -> Task<DeliveryCounters> { co_return state_->context.counters; });
 }
 
+LinkByteCounts FaultNetwork::take_delivered_bytes() {
+  return shards_->run_and_wait(
+      0, [&]() -> Task<LinkByteCounts> { co_return std::exchange(state_->context.delivered_bytes, {}); });
+}
+
 }  // namespace handoff::bench

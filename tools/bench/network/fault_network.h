@@ -25,6 +25,8 @@ class FaultNetwork {
   uint64_t add_rule(LinkRule rule);
   void remove_rule(uint64_t rule_id);
   DeliveryCounters get_counters();
+  // Returns the bytes that were delivered since the previous call.
+  LinkByteCounts take_delivered_bytes();
 
  private:
   struct State;

@@ -136,6 +136,7 @@ class Connection {
     pipe.queued_bytes -= size;
     pipe.changed.notify_all();
     CO_RETURN_IF_ERROR(co_await receiver.write_all(std::move(data)));
+    context_.delivered_bytes[{pipe.link.sender, pipe.link.receiver}] += size;
     if (was_held) {
       context_.counters.delayed_bytes += size;
       context_.counters.replayed_bytes += is_replay ? size : 0;

@@ -19,10 +19,14 @@ struct DeliveryCounters {
   uint64_t replayed_bytes = 0;
 };
 
+// The key has the names of the sender and the receiver.
+using LinkByteCounts = std::map<std::pair<std::string, std::string>, uint64_t>;
+
 struct ProxyContext {
   Network& network;
   LinkRules rules;
   DeliveryCounters counters;
+  LinkByteCounts delivered_bytes;
 };
 
 // Forwards between `client` and a new connection to `target` until one of them has ended.

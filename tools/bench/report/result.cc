@@ -70,7 +70,7 @@ Json list_notes(const RunData& run_data) {
       })) {
     notes.push_back("Some pauses include the hold of a fault's phase.");
   }
-  if (has_fault(&Fault::affects_network)) {
+  if (run_data.scenario.uses_proxies() && run_data.record.name_prefix().empty()) {
     notes.push_back("All traffic between nodes passed through the fault proxies, which add latency.");
   }
   if (has_fault([](const Fault& fault) { return fault.kind == FaultKind::kPowerLoss; })) {
@@ -91,6 +91,7 @@ Json make_result(const RunData& run_data) {
   add_migration_metrics(run_data.record, result);
   add_drain_metrics(run_data, result);
   add_load_metrics(run_data, result);
+  add_outage_metrics(run_data, result);
   result["faults"] = Json::array();
   for (size_t index = 0; index < run_data.scenario.faults.size(); ++index) {
     result["faults"].push_back(describe_fault(run_data, index));

@@ -16,6 +16,8 @@ std::vector<checker::Pause> add_linux_guest_metrics(const RunRecord& record, Jso
 void add_migration_metrics(const RunRecord& record, Json& result);
 void add_drain_metrics(const RunData& run_data, Json& result);
 void add_load_metrics(const RunData& run_data, Json& result);
+// The traffic between zones, and what the faults that wait for a takeover did to the VMs.
+void add_outage_metrics(const RunData& run_data, Json& result);
 // Evaluates the expectations, so it runs last.
 void add_verdict(const RunData& run_data, Json& result);
 

@@ -67,6 +67,18 @@ constexpr std::pair<std::string_view, std::string_view> kRows[] = {
      "live/capacity {pool.live_ratio}, written/live {pool.overwrite_ratio}, {pool.max_shard_extent_count} "
      "extents in a shard"},
     {"  During the moves", "{pool.drain_relocated_bytes} relocated by garbage collection"},
+    {"Displaced VMs", "{displaced_vms.count}, all running elsewhere after {displaced_vms.takeover_seconds}"},
+    {"Surviving guests",
+     "longest stall {surviving_guests.longest_stall_ms}, {surviving_guests.restarted_vm_count} restarted"},
+    {"Between zones",
+     "reads {zone_traffic.reads.between_zone_bytes}, writes {zone_traffic.writes.between_zone_bytes}, "
+     "replication "
+     "{zone_traffic.replication.between_zone_bytes}, migrations "
+     "{zone_traffic.migrations.between_zone_bytes}"},
+    {"Within zones",
+     "reads {zone_traffic.reads.within_zone_bytes}, writes {zone_traffic.writes.within_zone_bytes}, "
+     "replication "
+     "{zone_traffic.replication.within_zone_bytes}, migrations {zone_traffic.migrations.within_zone_bytes}"},
     {"Checked",
      "{checks.checked_read_count} reads, {checks.audited_bytes} on {checks.audited_disk_count} disks, the "
      "replicas of {checks.compared_log_count} logs"},

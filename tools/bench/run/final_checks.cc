@@ -28,6 +28,9 @@ Result<> check_vm_progress(RunContext& context, const std::string& name,
   }
   const auto record = context.record.lock();
   record->set_vm_restart_count(record->vm_restart_count() + vm.restart_count());
+  if (vm.restart_count() > 0) {
+    record->add_restarted_vms(name);
+  }
   return {};
 }
 

@@ -15,11 +15,19 @@ std::vector<NodeSelector> parse_selector(const std::string& text, const Fleet& f
   }
   std::vector<NodeSelector> selectors;
   for (const NodeRole role : cluster::kNodeRoles) {
+    const std::vector<std::string> names = fleet.list_node_names(role);
+    for (size_t index = 0; fleet.zone_count > 0 && index < names.size(); ++index) {
+      if (text == cluster::get_zone_name(index, fleet.zone_count)) {
+        selectors.push_back({Kind::kNamed, role, names[index]});
+      }
+    }
     if (text == get_role_name(role)) {
       selectors.push_back({Kind::kOneOfRole, role});
     } else if (text == "*" || text == fmt::format("{}-*", get_role_name(role))) {
       selectors.push_back({Kind::kAllOfRole, role});
-    } else if (std::ranges::count(fleet.list_node_names(role), text) > 0) {
+    } else if (text == "zone" && fleet.zone_count > 0) {
+      selectors.push_back({Kind::kLeaderZone, role});
+    } else if (std::ranges::count(names, text) > 0) {
       selectors.push_back({Kind::kNamed, role, text});
     }
   }
@@ -35,9 +43,9 @@ std::vector<NodeSelector> parse_selectors(const config::Table& table, std::strin
        is_list ? table.get_strings(key) : std::vector{table.get_string(key, default_text)}) {
     const std::vector<NodeSelector> parsed = parse_selector(text, fleet);
     if (parsed.empty()) {
-      table.reject_key(key,
-                       fmt::format("{} is not a node of the fleet, a role, ROLE-*, *, source or destination",
-                                   quote_text(text)));
+      table.reject_key(
+          key, fmt::format("{} is not a node of the fleet, a zone, a role, ROLE-*, *, source or destination",
+                           quote_text(text)));
     } else if ((parsed[0].kind == Kind::kSource || parsed[0].kind == Kind::kDestination) &&
                !table.contains("phase")) {
       table.reject_key(key, fmt::format("{} requires the key phase", text));
@@ -134,8 +142,9 @@ Fault parse_fault(const config::Table& table, Scenario& scenario) {
     fault.duration = table.get_duration("duration", 5s, kDurationRange);
     fault.waits_for_takeover = table.get_bool("wait_for_takeover", false);
   }
-  if (fault.waits_for_takeover && !have_role(fault.targets, NodeRole::kHost)) {
-    table.reject_key("wait_for_takeover", "requires that every target is a host");
+  if (fault.waits_for_takeover &&
+      std::ranges::count(fault.targets, NodeRole::kHost, &NodeSelector::role) == 0) {
+    table.reject_key("wait_for_takeover", "requires that a target is a host");
   }
   if (fault.kind == FaultKind::kWipe &&
       std::ranges::count(fault.targets, NodeRole::kEtcd, &NodeSelector::role) > 0) {

@@ -92,6 +92,11 @@ Fleet parse_fleet(const config::Table& table) {
     table.reject_key("etcd_members", "must be 1 or 3");
   }
   fleet.use_tls = table.get_bool("tls", true);
+  fleet.zone_count = table.get_integer("zones", 0, {0, cluster::kMaxZoneCount});
+  fleet.zone_delay = table.get_duration("zone_delay", 0s, {0s, 250ms});
+  if (table.contains("zone_delay") && fleet.zone_count < 2) {
+    table.reject_key("zone_delay", "requires at least 2 zones");
+  }
   fleet.uses_qemu10 = table.get_bool("qemu10", false);
   fleet.bridge = table.get_string("bridge", "");
   if (const Result<> valid = validate_name("bridge", fleet.bridge); table.contains("bridge") && !valid) {

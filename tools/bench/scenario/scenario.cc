@@ -10,6 +10,17 @@ std::vector<std::string> Fleet::list_node_names(cluster::NodeRole role) const {
   return names;
 }
 
+std::map<std::string, std::string> Fleet::list_node_zones() const {
+  std::map<std::string, std::string> zones;
+  for (const cluster::NodeRole role : cluster::kNodeRoles) {
+    const std::vector<std::string> names = list_node_names(role);
+    for (size_t index = 0; zone_count > 0 && index < names.size(); ++index) {
+      zones[names[index]] = cluster::get_zone_name(index, zone_count);
+    }
+  }
+  return zones;
+}
+
 bool Fault::affects_network() const {
   return kind == FaultKind::kPowerLoss || kind == FaultKind::kPartition || kind == FaultKind::kSlow ||
          kind == FaultKind::kDelayedDelivery;
@@ -17,6 +28,10 @@ bool Fault::affects_network() const {
 
 bool Fault::kills_targets() const {
   return kind == FaultKind::kKill || kind == FaultKind::kPowerLoss || kind == FaultKind::kWipe;
+}
+
+bool Scenario::uses_proxies() const {
+  return fleet.zone_count > 0 || std::ranges::any_of(faults, &Fault::affects_network);
 }
 
 bool Scenario::has_driver(wire::VmSpec::DriverCase driver) const {

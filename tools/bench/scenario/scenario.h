@@ -13,6 +13,10 @@ using HostIndexes = std::vector<size_t>;
 struct Fleet {
   std::map<cluster::NodeRole, size_t> node_counts;
   bool use_tls = true;
+  // 0 if the nodes have no zones.
+  size_t zone_count = 0;
+  // Added in each direction between nodes of different zones.
+  Duration zone_delay{};
   // Instead of the QEMU in PATH.
   bool uses_qemu10 = false;
   // Connects the Linux guests to their network client. Empty if they have no network.
@@ -31,6 +35,8 @@ struct Fleet {
   size_t get_host_count() const { return node_counts.at(cluster::NodeRole::kHost); }
   // The names in a local cluster.
   std::vector<std::string> list_node_names(cluster::NodeRole role) const;
+  // The key is the node's name. Empty without zones.
+  std::map<std::string, std::string> list_node_zones() const;
 };
 
 struct Image {
@@ -102,7 +108,7 @@ enum class FaultKind {
 enum class Direction { kBoth, kOutbound, kInbound };
 
 struct NodeSelector {
-  enum class Kind { kNamed, kSource, kDestination, kOneOfRole, kAllOfRole };
+  enum class Kind { kNamed, kSource, kDestination, kOneOfRole, kAllOfRole, kLeaderZone };
 
   Kind kind = Kind::kNamed;
   cluster::NodeRole role = cluster::NodeRole::kHost;
@@ -170,6 +176,8 @@ struct Scenario {
   std::vector<Expectation> expectations;
 
   bool has_driver(wire::VmSpec::DriverCase driver) const;
+  // Whether the nodes of the run's own cluster connect through a FaultNetwork.
+  bool uses_proxies() const;
 };
 
 inline constexpr std::array<std::pair<std::string_view, FaultKind>, 9> kFaultKinds{{

@@ -27,6 +27,17 @@ std::string select_runtime_parent() {
   return !error && available_size >= kMinSharedMemorySize ? "/dev/shm" : "/tmp";
 }
 
+void add_zone_delays(const Fleet& fleet, FaultNetwork& network) {
+  const auto node_zones = fleet.list_node_zones();
+  for (size_t index = 0; fleet.zone_delay > 0s && index < fleet.zone_count; ++index) {
+    LinkRule rule{.effect = LinkRule::Effect::kSlow, .latency = fleet.zone_delay};
+    for (const auto& [name, zone] : node_zones) {
+      (zone == cluster::get_zone_name(index, fleet.zone_count) ? rule.senders : rule.receivers).insert(name);
+    }
+    network.add_rule(std::move(rule));
+  }
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Testbed>> Testbed::start(const Scenario& scenario, const std::string& directory,
@@ -42,9 +53,12 @@ Result<std::unique_ptr<Testbed>> Testbed::start(const Scenario& scenario, const 
   if (!fleet.bridge.empty()) {
     RETURN_IF_ERROR(enter_bridge_namespaces(check_interrupt, fleet.bridge, scratch_directory));
   }
-  const cluster::ClusterSpec spec{
-      fleet.node_counts.at(NodeRole::kEtcd), fleet.node_counts.at(NodeRole::kController),
-      fleet.node_counts.at(NodeRole::kStorage), fleet.get_host_count(), fleet.use_tls};
+  const cluster::ClusterSpec spec{fleet.node_counts.at(NodeRole::kEtcd),
+                                  fleet.node_counts.at(NodeRole::kController),
+                                  fleet.node_counts.at(NodeRole::kStorage),
+                                  fleet.get_host_count(),
+                                  fleet.use_tls,
+                                  fleet.zone_count};
   ASSIGN_OR_RETURN(const auto local_cluster, cluster::LocalCluster::configure(directory, spec));
   RETURN_IF_ERROR(testbed->create_client(local_cluster.get_config_path(), scenario.step_timeout));
   std::vector temporary_directories{testbed->runtime_directory_->get_path()};
@@ -68,8 +82,9 @@ Result<std::unique_ptr<Testbed>> Testbed::start(const Scenario& scenario, const 
   if (fleet.uses_qemu10) {
     options.daemon_options["host"]["qemu-program"] = qemu_program;
   }
-  if (std::ranges::any_of(scenario.faults, &Fault::affects_network)) {
+  if (scenario.uses_proxies()) {
     RETURN_IF_ERROR(testbed->start_proxies(fleet, options));
+    add_zone_delays(fleet, *testbed->network_);
   }
   RETURN_IF_ERROR(local_cluster.start_nodes(options));
   return testbed;

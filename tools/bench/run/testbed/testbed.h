@@ -34,7 +34,7 @@ class Testbed {
   // Precondition: the cluster is local.
   Result<> start_nodes(const std::set<std::string>& names) const;
 
-  // Precondition of each: is_exclusive(), and the scenario has a fault that needs it.
+  // Precondition of each: is_exclusive(), and the scenario needs it.
   FaultNetwork& get_network() const { return *network_; }
   WallClocks& get_wall_clocks() const { return *wall_clocks_; }
   // Precondition of both: is_exclusive(). The first also removes the device caps.
