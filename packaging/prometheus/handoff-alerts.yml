@@ -104,6 +104,13 @@ groups:
         annotations:
           summary: "{{ $value }} logs have fewer than 3 current replicas."
           runbook: lost-storage-server
+      - alert: HandoffZoneLost
+        expr: handoff_controller_zone_is_lost > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Most hosts or most storage servers of zone {{ $labels.zone }} are down."
+          runbook: lost-zone
       - alert: HandoffLogsMisplaced
         expr: handoff_controller_misplaced_logs > 0
         for: 15m
