@@ -36,6 +36,7 @@ MODEL_BOUNDS = {
                  "HAS_SECOND_RECORD=0 RESTARTING_SERVER=1 RESTART_LOSES_SHARD=1 IS_VIRTUAL=1",
                  "HAS_SECOND_RECORD=0 RESTARTING_SERVER=1 IS_VIRTUAL=1"],
     "reacquisition": ["IS_HANDOFF=0", "IS_HANDOFF=1"],
+    "restart": ["WRITE_COUNT=3 CRASH_COUNT=2"],
     "lease": ["LEASE_DURATION=6", "LEASE_DURATION=2 IS_VIRTUAL=1"],
     "lease_quorum": ["LEASE_DURATION=2"],
     "lease_guest": [""],

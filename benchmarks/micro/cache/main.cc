@@ -84,7 +84,7 @@ void measure_layer(std::string_view layer) {
   disk->store.reads = std::vector<ByteRange>();
   base->reads = std::vector<ByteRange>();
   fmt::print("{} metadata: percent={:.2f}\n", layer,
-             100.0 * (get_heap_size() - initial_heap_size - kDataSize) / kDataSize);
+             100.0 * (get_heap_size() - initial_heap_size + kBlockCount * sizeof(Block)) / kDataSize);
 
   const auto measure_operation = [&](std::string_view name, auto operation) {
     for (const uint64_t size : {kMiB, kDataSize}) {

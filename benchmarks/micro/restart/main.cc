@@ -6,6 +6,8 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
+#include <thread>
 
 #include "base/common/log.h"
 #include "tests/support/cache/group_records.h"
@@ -28,6 +30,19 @@ ByteRange get_scattered_block(uint64_t index) {
 
 double get_milliseconds_since(RealTime start_time) {
   return to_seconds(std::chrono::steady_clock::now() - start_time) * 1000;
+}
+
+// The writes can outrun the thread that collapses the pages.
+void wait_for_huge_pages() {
+  for (std::string previous, line;; previous = line) {
+    std::ifstream file("/proc/self/smaps_rollup");
+    while (std::getline(file, line) && !line.starts_with("ShmemPmdMapped")) {
+    }
+    if (line == previous) {
+      return;
+    }
+    std::this_thread::sleep_for(2s);
+  }
 }
 
 // The first process writes the blocks, and each later one recovers them. It writes the duration of the
@@ -65,8 +80,7 @@ double get_milliseconds_since(RealTime start_time) {
         }
       }
     });
-    // The population of the last pages.
-    sleep(2);
+    wait_for_huge_pages();
   }
   HANDOFF_CHECK(host.get_stats().dirty_bytes() == dirty_size, "dirty_bytes={}",
                 host.get_stats().dirty_bytes());

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <condition_variable>
 #include <deque>
+#include <span>
 #include <thread>
 
 #include "base/common/clock.h"
@@ -37,6 +38,20 @@ std::byte* map_file(size_t size, PageSource source) {
   munmap(pages + size, kHugePageSize - padding_size);
   madvise(pages, size, MADV_DONTDUMP);
   return pages;
+}
+
+// By default, a fault gives a memory file only small pages, which delay the exit of the process by 70 ms for
+// each GiB. The collapse needs one resident page in each huge page, and fails for one that is being faulted in.
+void collapse_pages(std::span<std::byte> pages) {
+  constexpr int kMaxAttemptCount = 3;
+  for (size_t offset = 0; offset < pages.size(); offset += kHugePageSize) {
+    madvise(&pages[offset], kBlockSize, MADV_POPULATE_WRITE);
+  }
+  for (int count = 0; count < kMaxAttemptCount; ++count) {
+    if (madvise(pages.data(), pages.size(), MADV_COLLAPSE) == 0 || errno != EAGAIN) {
+      return;
+    }
+  }
 }
 
 // One thread for all regions. Creating a thread maps its stack, which waits for any running population.
@@ -117,15 +132,12 @@ void PageRegion::populate_range(size_t begin, size_t end) {
   begin = is_shared_ ? populated_size_ : std::max(populated_size_, align_down(begin, kBlockSize));
   populated_size_ = std::clamp<size_t>(align_up(end, kHugePageSize), populated_size_, size_);
   std::packaged_task<void()> task([data = data_, begin, limit = populated_size_, is_shared = is_shared_] {
+    if (is_shared) {
+      collapse_pages(std::span(data, limit).subspan(begin));
+    }
     // In steps, because each call blocks the process's calls of mmap. A failure leaves the faults to the
     // user.
     for (size_t offset = begin; offset < limit; offset += kHugePageSize) {
-      if (is_shared) {
-        // By default, a fault gives a memory file only small pages, which delay the exit of the process by 70
-        // ms for each GiB. The collapse needs one resident page.
-        madvise(data + offset, kBlockSize, MADV_POPULATE_WRITE);
-        madvise(data + offset, kHugePageSize, MADV_COLLAPSE);
-      }
       madvise(data + offset, std::min(kHugePageSize, limit - offset), MADV_POPULATE_WRITE);
     }
   });

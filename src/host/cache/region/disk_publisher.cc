@@ -1,6 +1,11 @@
 #include "host/cache/region/disk_publisher.h"
 
 namespace handoff::cache {
+namespace {
+
+constexpr size_t kCacheLineSize = 64;
+
+}  // namespace
 
 DiskPublisher::DiskPublisher(CacheRegion& region, DiskRecord* record)
     : region_(region),
@@ -30,6 +35,10 @@ void DiskPublisher::write_sectors(Block& block, ByteRange range, const std::byte
     // Storage has all that the block holds, so a recovery may discard it.
     publish_count(0, DescriptorCount::get_block_key(block.offset));
   } else if (needs_redo) {
+    // The block's cache misses overlap the additional copy.
+    for (size_t offset = 0; offset < range.length; offset += kCacheLineSize) {
+      __builtin_prefetch(block.get_address(range.offset) + offset, /*rw=*/1);
+    }
     copy_bytes(record_.redo_data.data() + range.offset % kBlockSize, data, range.length);
     record_.redo_offset = block.offset;
     store_word(record_.redo_state, add_checksum(sectors, block.offset, block.owner_id));
