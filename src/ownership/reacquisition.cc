@@ -78,7 +78,7 @@ Result<> Reacquisition::check_data_record(ReplicatedLog& log, wire::Position pos
   // A destination starts its epoch directly after the final position, before it serves.
   const wire::Position epoch_start{epoch + kHandoffEpochOffset,
                                    log.get_replicas().get_read_floor().sequence + 1};
-  if (position.epoch > log.get_checkpoint(epoch).max_epoch() && is_guard_enabled("epoch_check") &&
+  if (position.epoch > log.get_checkpoint(epoch).max_epoch() && is_guard_enabled("restart_epoch_check") &&
       !(machine_.find_outgoing_handoff() != nullptr && position == epoch_start)) {
     return make_error(ErrorCode::kNotOwner, "another host has written to the disk: log_id={} record_epoch={}",
                       log.get_replicas().get_log_id(), position.epoch);

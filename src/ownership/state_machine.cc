@@ -183,7 +183,7 @@ void StateMachine::end_ownership(Ended end) {
 
 Displacement StateMachine::get_displacement(const wire::ReplicaState& replica, ServerId server_id) const {
   if (replica.last().epoch() <= epoch_ || !is_guard_enabled("reacquisition_check") ||
-      !is_guard_enabled("epoch_check")) {
+      !is_guard_enabled("restart_epoch_check")) {
     return Displacement::kNone;
   }
   const wire::OwnershipState record_state = decode_ownership_record(replica).state();

@@ -165,7 +165,7 @@ void ReplicatedLog::raise_checkpoint(wire::Position committed) {
 }
 
 Result<> ReplicatedLog::check_record_epoch(wire::Position position) const {
-  if (max_record_epoch_ && position.epoch > *max_record_epoch_ && is_guard_enabled("epoch_check")) {
+  if (max_record_epoch_ && position.epoch > *max_record_epoch_ && is_guard_enabled("restart_epoch_check")) {
     return make_error(ErrorCode::kNotOwner, "another host has written to the disk: log_id={} record_epoch={}",
                       replicas_.get_log_id(), position.epoch);
   }
