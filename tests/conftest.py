@@ -53,6 +53,7 @@ def make_cluster(request, tmp_path):
             cluster = Cluster(directory or tmp_path / f"cluster-{next(indexes)}", **cluster_options)
             request.node.clusters.append(cluster)
             cleanup.callback(cluster.destroy)
+            cleanup.callback(cluster.assert_no_unexpected_crash)
             return cluster
 
         yield add_cluster

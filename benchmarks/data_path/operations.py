@@ -72,7 +72,7 @@ def measure_cache_memory(system: Handoff) -> Metrics:
         system.create_disk(f"dirty-{index}", disk_size)
         targets.append(system.attach_disk(f"dirty-{index}", "host-1"))
     run_fio(targets, rw="randwrite", bs=16 * KIB, iodepth=32, size=disk_size)
-    resident_size = get_resident_size(system.list_nodes("host")[1]["pid"])
+    resident_size = get_resident_size(system.list_nodes("host")[1]["daemon_pid"])
     return {f"Host memory beyond {data_size / GIB:g} GiB of data, %": 100 * (resident_size / data_size - 1)}
 
 

@@ -65,7 +65,7 @@ class HandoffGuest:
                           "--host-option", f"qemu-program={SCRIPT_DIRECTORY / 'observed-qemu.sh'}")
         cleanup.callback(self._run_command, "cluster", "down", "--dir", directory)
         nodes = self._run_command("cluster", "status")["nodes"]
-        self._host_pids = [node["pid"] for node in nodes if node["role"] == "host"]
+        self._host_pids = [node["daemon_pid"] for node in nodes if node["role"] == "host"]
         self._run_command("image", "import", "base", guest_directory / "root.img")
         self._run_command("disk", "create", "root", "--size", "128M", "--base", "base")
         self._run_command("vm", "create", "guest", "--disk", "root", "--driver", "qemu",

@@ -42,6 +42,14 @@ groups:
         annotations:
           summary: "Host {{ $labels.host }} is down, and no drain or rollout has just emptied it."
           runbook: dead-host
+      - alert: HandoffHostCrashed
+        expr: >-
+          max by (host) (handoff_controller_host_crashes_total)
+          > min by (host) (min_over_time(handoff_controller_host_crashes_total[1h]))
+        labels: {severity: warning}
+        annotations:
+          summary: "The daemon or the machine of host {{ $labels.host }} has crashed within the last hour."
+          runbook: crashed-host
       - alert: HandoffHostUnhealthy
         expr: max by (host, cause) (handoff_controller_host_unhealthy)
         for: 2m

@@ -44,7 +44,8 @@ struct Booting {
   using Predecessors = StateList<Acquiring>;
 };
 
-// After a graceful restart: adopts the VM and reacquires the disks. It has served no request.
+// After a restart of the daemon: adopts the VM and reacquires the disks. It has served no request, but has
+// dirty data if suspended.is_live.
 struct Reopening {
   using Predecessors = StateList<Created>;
   SuspendedGroup suspended;
@@ -113,7 +114,7 @@ class GroupLifeCycle {
   void request_end(EndRequest request) { end_request_ = is_end_requested() ? end_request_ : request; }
 
   wire::GroupState get_reported_state() const;
-  // Whether the cache may have dirty data.
+  // Whether this process may have served a write.
   bool has_served() const;
   // Null in the other states.
   migration::IncomingMigration* get_incoming() const;

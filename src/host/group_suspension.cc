@@ -25,14 +25,14 @@ Task<Result<>> prepare_detach(hypervisor::VirtualMachine& vm) {
 
 }  // namespace
 
-Future<bool> GroupSuspension::flush_while_serving() {
+Future<bool> GroupSuspension::flush_while_serving(StopKind kind) {
   holds_.remove_hold(HoldReason::kHostStop);
   has_restart_lease_ = false;
-  return start_step(run_flush_step());
+  return start_step(run_flush_step(kind));
 }
 
-Future<bool> GroupSuspension::hold_requests_and_flush(Duration timeout) {
-  return start_step(run_hold_step(get_time() + timeout));
+Future<bool> GroupSuspension::hold_requests_and_flush(StopKind kind, Duration timeout) {
+  return start_step(run_hold_step(kind, get_time() + timeout));
 }
 
 Future<bool> GroupSuspension::start_step(Task<bool> step) {
@@ -43,7 +43,12 @@ Future<bool> GroupSuspension::start_step(Task<bool> step) {
   return step_result_;
 }
 
-Task<bool> GroupSuspension::run_flush_step() {
+Task<bool> GroupSuspension::run_flush_step(StopKind kind) {
+  // Such a group can flush only after its reacquisition.
+  while (kind == StopKind::kExit && life_cycle_.is_in<Reopening>() &&
+         life_cycle_.find_state<Reopening>()->suspended.is_live()) {
+    co_await sleep_for(kOperationPollInterval);
+  }
   while (life_cycle_.has_operation()) {
     life_cycle_.cancel_operation(kHostStopReason);
     co_await sleep_for(kOperationPollInterval);
@@ -51,13 +56,13 @@ Task<bool> GroupSuspension::run_flush_step() {
   if (has_surviving_vm()) {
     std::ignore = co_await vm_calls_.call_vm<void>(wait_until_detachable).wait();
   }
-  while (life_cycle_.has_served() && !co_await attachment_.get_disks().flush()) {
+  while (kind == StopKind::kExit && life_cycle_.has_served() && !co_await attachment_.get_disks().flush()) {
     co_await sleep_for(kFlushRetryInterval);
   }
   co_return true;
 }
 
-Task<bool> GroupSuspension::run_hold_step(TimePoint deadline) {
+Task<bool> GroupSuspension::run_hold_step(StopKind kind, TimePoint deadline) {
   if (life_cycle_.has_operation()) {
     co_return false;
   }
@@ -71,6 +76,9 @@ Task<bool> GroupSuspension::run_hold_step(TimePoint deadline) {
     if (!co_await vm_calls_.call_vm<void>(prepare_in_time).wait()) {
       co_return false;
     }
+  }
+  if (kind == StopKind::kReload) {
+    co_return true;
   }
   holds_.add_hold(HoldReason::kHostStop);
   // A write that started before the hold may complete during a flush.

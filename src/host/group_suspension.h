@@ -8,6 +8,9 @@
 
 namespace handoff::host {
 
+// A reload leaves the dirty data in the cache's memory, so its steps neither hold requests nor flush.
+enum class StopKind { kExit, kReload };
+
 // A group's part of a graceful stop of the host: the revocable steps, after which the stop waits for no
 // flush, and the record for the next process. Returned futures get a value even if this object is destroyed.
 class GroupSuspension {
@@ -21,9 +24,9 @@ class GroupSuspension {
 
   // The first step. It revokes an earlier second step, ends any handoff or change of disks, and completes one
   // flush while requests are served. Its value is true.
-  Future<bool> flush_while_serving();
+  Future<bool> flush_while_serving(StopKind kind);
   // The second step holds the requests and flushes. False means that it took longer than `timeout`.
-  Future<bool> hold_requests_and_flush(Duration timeout);
+  Future<bool> hold_requests_and_flush(StopKind kind, Duration timeout);
   bool is_step_running() const { return !step_.empty(); }
 
   // An upper bound of the size of this group's SuspendedGroup, or 0 if it has none.
@@ -41,8 +44,8 @@ class GroupSuspension {
 
  private:
   Future<bool> start_step(Task<bool> step);
-  Task<bool> run_flush_step();
-  Task<bool> run_hold_step(TimePoint deadline);
+  Task<bool> run_flush_step(StopKind kind);
+  Task<bool> run_hold_step(StopKind kind, TimePoint deadline);
   // Of a Reopening group: the VM runs, and is not yet in the attachment.
   bool has_unadopted_vm() const;
   bool has_surviving_vm() const;

@@ -30,7 +30,7 @@ Result<HostedGroup*> GroupTable::add_group(const wire::GroupLayout& layout,
     return make_error(ErrorCode::kUnavailable, "the host still has the group: group_id={}", group_id);
   }
   auto group = std::make_unique<HostedGroup>(
-      environment_, history_, consoles_, layout,
+      environment_, history_, consoles_, record_store_, layout,
       attachment_id.value_or(AttachmentId(environment_.runtime.generate_random())),
       [this, group_id] { remove_group(group_id); });
   io_waits_.start_stall_checks();
@@ -116,6 +116,19 @@ void GroupTable::add_status(wire::HostStatus& status) {
   io_waits_.add_status(status);
 }
 
+Task<> GroupTable::update_records() {
+  constexpr size_t kGroupsPerTurn = 8;
+  size_t count = 0;
+  for (auto entry = groups_.begin(); entry != groups_.end();) {
+    const GroupId group_id = entry->first;
+    entry->second->update_record();
+    if (++count % kGroupsPerTurn == 0) {
+      co_await sleep_for(100us);
+    }
+    entry = groups_.upper_bound(group_id);
+  }
+}
+
 void GroupTable::resume_suspended_groups() {
   for (const auto& [group_id, group] : groups_) {
     group->resume_suspended();
@@ -135,15 +148,16 @@ Task<bool> GroupTable::run_stop_step(std::function<Future<bool>(GroupSuspension&
   co_return has_succeeded;
 }
 
-Task<> GroupTable::flush_while_serving() {
+Task<> GroupTable::flush_while_serving(StopKind kind) {
   is_stopping_ = false;
-  co_await run_stop_step(&GroupSuspension::flush_while_serving);
+  co_await run_stop_step(
+      [kind](GroupSuspension& suspension) { return suspension.flush_while_serving(kind); });
 }
 
-Task<bool> GroupTable::hold_requests_and_flush(Duration timeout) {
+Task<bool> GroupTable::hold_requests_and_flush(StopKind kind, Duration timeout) {
   is_stopping_ = true;
   return run_stop_step(
-      [timeout](GroupSuspension& suspension) { return suspension.hold_requests_and_flush(timeout); });
+      [=](GroupSuspension& suspension) { return suspension.hold_requests_and_flush(kind, timeout); });
 }
 
 uint64_t GroupTable::get_max_suspended_size() const {

@@ -11,14 +11,16 @@ namespace handoff::host {
 // The groups of one shard. A HostedGroup pointer is valid only until the caller's next suspension.
 class GroupTable {
  public:
-  explicit GroupTable(attachment::Environment environment) : environment_(std::move(environment)) {}
+  // record_store may be null.
+  GroupTable(attachment::Environment environment, RecordStore* record_store)
+      : environment_(std::move(environment)), record_store_(record_store) {}
 
   // Fails with kNotFound.
   Result<HostedGroup*> find_group(GroupId group_id) const;
   // Fails if the group exists, `layout` is invalid, known_status precedes the fence or the host is stopping.
   Result<HostedGroup*> add_group(const wire::GroupLayout& layout, const wire::HostStatusId& known_status,
                                  std::optional<AttachmentId> attachment_id = std::nullopt);
-  // For a VM that has survived a graceful restart. suspend_time is 0 if it is unknown.
+  // For a VM that has survived a restart of the daemon. suspend_time is 0 if it is unknown.
   void record_restart(HostedGroup& group, GroupId group_id, TimePoint suspend_time);
   void set_fence(const wire::HostStatusId& first_accepted) { fence_ = first_accepted; }
   void record_controller_lease(const ControllerLease& lease);
@@ -35,12 +37,14 @@ class GroupTable {
   // Adds the groups, their migrations and their I/O waits to `status`.
   void add_status(wire::HostStatus& status);
 
+  // Saves what changes without an event, such as run deadlines and consoles.
+  Task<> update_records();
   // See HostedGroup::resume_suspended.
   void resume_suspended_groups();
   // GroupSuspension describes the next four.
-  Task<> flush_while_serving();
+  Task<> flush_while_serving(StopKind kind);
   // Until the next flush_while_serving, the table refuses new groups, closes, handoffs and changes of disks.
-  Task<bool> hold_requests_and_flush(Duration timeout);
+  Task<bool> hold_requests_and_flush(StopKind kind, Duration timeout);
   uint64_t get_max_suspended_size() const;
   uint64_t count_missing_restart_leases() const;
   // Suspends or closes the groups. Precondition: hold_requests_and_flush has returned true.
@@ -55,6 +59,7 @@ class GroupTable {
                            const attachment::RequestTimer::Request& request);
 
   attachment::Environment environment_;
+  RecordStore* record_store_;
   MigrationHistory history_;
   ConsoleArchive consoles_;
   IoWaitLog io_waits_{environment_.runtime, [this] { return list_owned_vm_group_ids(); }};

@@ -25,6 +25,8 @@ constexpr Duration kMaxAnnouncementReportTimeout = 4s;
 constexpr Duration kInitialHoldTimeout = 5s;
 constexpr Duration kMaxHoldTimeout = 10min;
 constexpr Duration kCleanStopRetryInterval = 500ms;
+// A recorded run deadline is then at most this much too early.
+constexpr Duration kRecordUpdateInterval = 1s;
 constexpr Duration kMaxRunLease = 24h;
 constexpr int kMaxStoppedIncarnationCount = 16;
 
@@ -94,15 +96,22 @@ Host::Host(const std::vector<Runtime*>& runtimes, HostOptions options)
   identity_.set_vm_memory_capacity_bytes(options_.vm_memory_capacity_bytes);
   identity_.set_link_bytes_per_second(options_.link_bytes_per_second);
   identity_.set_max_vm_count(options_.max_vm_count);
+  identity_.set_crash_cause(options_.crash_cause);
 }
 
 Task<Result<>> Host::start(CleanStop clean_stop) {
   co_await directory_.load_files();
   co_await catalog_witness_.load_witness();
   *identity_.mutable_stopped_incarnations() = clean_stop.stopped_incarnations();
+  save_host_record(/*is_stopping=*/false);
   clean_stop.mutable_groups()->MergeFrom(clean_stop.incoming_groups());
   CO_RETURN_IF_ERROR(co_await shards_.start(
       [this, &clean_stop](size_t shard_index) { return create_shard(shard_index, clean_stop); }));
+  const auto discard_unclaimed = [](HostShard& shard) -> Task<Result<>> {
+    shard.cache_shard.discard_unclaimed_groups();
+    co_return {};
+  };
+  CO_RETURN_IF_ERROR(co_await shards_.call(*runtimes_[0], 0, discard_unclaimed));
   // No VM is adopted before this, so a start that fails leaves the guests and the record to the next one.
   const auto resume_groups = [](HostShard& shard) -> Task<Result<>> {
     shard.groups.resume_suspended_groups();
@@ -114,6 +123,14 @@ Task<Result<>> Host::start(CleanStop clean_stop) {
   co_await incarnations_.record_start(identity_,
                                       directory_.get_cluster_id() != 0 || !clean_stop.groups().empty());
   reporter_.spawn(save_witnesses_periodically());
+  if (options_.record_store) {
+    reporter_.spawn([this]() -> Task<> {
+      while (true) {
+        co_await sleep_for(kRecordUpdateInterval);
+        co_await update_group_records();
+      }
+    });
+  }
   if (!options_.controller_addresses.empty()) {
     reporter_.spawn(send_periodic_reports());
   }
@@ -165,20 +182,23 @@ Task<uint64_t> Host::wait_for_restart_leases(TimePoint deadline) {
 
 // The guests are served until nothing that another group, the file system or a controller does can delay the
 // exit.
-Task<> Host::prepare_suspension(CleanStopWriter& writer) {
-  const auto flush_groups = [](HostShard& shard) -> Task<Result<>> {
-    co_await shard.groups.flush_while_serving();
+Task<> Host::prepare_suspension(CleanStopWriter* writer) {
+  const StopKind kind = writer != nullptr ? StopKind::kExit : StopKind::kReload;
+  const auto flush_groups = [kind](HostShard& shard) -> Task<Result<>> {
+    co_await shard.groups.flush_while_serving(kind);
     co_return {};
   };
   for (Duration timeout = kInitialHoldTimeout;; timeout = std::min(2 * timeout, kMaxHoldTimeout)) {
     std::ignore = co_await run_all(shards_.call_all(*runtimes_[0], flush_groups));
-    co_await reserve_clean_stop(writer);
+    if (writer != nullptr) {
+      co_await reserve_clean_stop(*writer);
+    }
     const TimePoint deadline = get_time() + kAnnouncementTimeout;
     identity_.set_is_restarting(true);
     std::ignore = co_await send_report(kReportTimeout);
     co_await wait_for_restart_leases(deadline);
-    const auto hold_groups = [timeout](HostShard& shard) -> Task<Result<>> {
-      if (!co_await shard.groups.hold_requests_and_flush(timeout)) {
+    const auto hold_groups = [kind, timeout](HostShard& shard) -> Task<Result<>> {
+      if (!co_await shard.groups.hold_requests_and_flush(kind, timeout)) {
         co_return make_error(ErrorCode::kTimeout, "a group has dirty data or a handoff");
       }
       co_return {};
@@ -200,19 +220,50 @@ Task<> Host::prepare_suspension(CleanStopWriter& writer) {
   }
 }
 
+CleanStop Host::make_host_record(bool is_stopping) const {
+  CleanStop record;
+  *record.mutable_settings() = get_client_settings(options_, shards_.size());
+  if (is_stopping) {
+    const auto& stopped = identity_.stopped_incarnations();
+    record.mutable_stopped_incarnations()->Assign(
+        stopped.end() - std::min(stopped.size(), kMaxStoppedIncarnationCount - 1), stopped.end());
+    record.add_stopped_incarnations(identity_.incarnation());
+  }
+  return record;
+}
+
+// Without it, the next daemon checks no settings and reports a crash.
+void Host::save_host_record(bool is_stopping) const {
+  if (options_.record_store) {
+    std::ignore =
+        options_.record_store->save_record(kHostRecordKey, make_host_record(is_stopping).SerializeAsString());
+  }
+}
+
+Task<> Host::update_group_records() {
+  const auto update_records = [](HostShard& shard) -> Task<Result<>> {
+    co_await shard.groups.update_records();
+    co_return {};
+  };
+  std::ignore = co_await run_all(shards_.call_all(*runtimes_[0], update_records));
+}
+
+Task<> Host::prepare_reload() {
+  co_await collect_witnesses();
+  co_await directory_.save_witnesses();
+  co_await prepare_suspension(nullptr);
+  co_await update_group_records();
+  save_host_record(/*is_stopping=*/true);
+}
+
 Task<Result<>> Host::suspend_groups() {
   CleanStopWriter writer(runtimes_[0]->get_file_system(), options_.data_directory);
-  co_await prepare_suspension(writer);
+  co_await prepare_suspension(&writer);
   const auto suspend_shard = [](HostShard& shard) -> Task<Result<std::vector<SuspendedGroup>>> {
     co_return co_await shard.groups.suspend_groups();
   };
-  CleanStop clean_stop;
+  CleanStop clean_stop = make_host_record(/*is_stopping=*/true);
   clean_stop.set_suspend_time_ns(get_time().time_since_epoch().count());
-  *clean_stop.mutable_settings() = get_client_settings(options_, shards_.size());
-  const auto& stopped = identity_.stopped_incarnations();
-  clean_stop.mutable_stopped_incarnations()->Assign(
-      stopped.end() - std::min(stopped.size(), kMaxStoppedIncarnationCount - 1), stopped.end());
-  clean_stop.add_stopped_incarnations(identity_.incarnation());
   for (auto& result : co_await collect_results(shards_.call_all(*runtimes_[0], suspend_shard))) {
     CO_ASSIGN_OR_RETURN(const auto groups, std::move(result));
     for (const SuspendedGroup& group : groups) {

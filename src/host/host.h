@@ -24,6 +24,9 @@ class Host {
   // Flushes and detaches every group, and records a clean stop. It does not return while data is dirty or the
   // record cannot be written.
   Task<Result<>> suspend_groups();
+  // Ends the handoffs, and completes the records from which the next daemon reopens the groups. It does not
+  // flush. The process must then exit at once, without destroying this object.
+  Task<> prepare_reload();
   // With real threads, this must precede destruction, also if start failed.
   Task<Result<>> stop_shards();
 
@@ -36,7 +39,12 @@ class Host {
   Task<Result<wire::HostStatus>> collect_status();
   Task<Result<wire::HostStatus>> fence_commands();
   Task<uint64_t> sum_over_shards(uint64_t (GroupTable::*get_value)() const);
-  Task<> prepare_suspension(CleanStopWriter& writer);
+  // `writer` is null for a reload.
+  Task<> prepare_suspension(CleanStopWriter* writer);
+  // Returns a CleanStop without groups.
+  CleanStop make_host_record(bool is_stopping) const;
+  void save_host_record(bool is_stopping) const;
+  Task<> update_group_records();
   Task<> reserve_clean_stop(CleanStopWriter& writer);
   Task<uint64_t> wait_for_restart_leases(TimePoint deadline);
   // `timeout` applies to each controller.

@@ -7,6 +7,7 @@
 
 #include "host/attachment/environment.h"
 #include "host/cache/cache_options.h"
+#include "host/directory/record_store.h"
 #include "replication/storage_pool.h"
 
 namespace handoff::host {
@@ -29,6 +30,10 @@ struct HostOptions {
   // For libvirt's hook. If empty, the host receives no external migration.
   std::string hook_socket_path;
   cache::CacheOptions cache;
+  // If null, no group survives a crash of the daemon.
+  std::shared_ptr<RecordStore> record_store;
+  // Why the previous daemon has ended, if its launcher has seen it crash.
+  std::string crash_cause;
   Duration max_replica_wait = replication::kDefaultMaxReplicaWait;
   std::map<std::string, std::string> labels;
   std::string zone;

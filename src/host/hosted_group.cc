@@ -18,14 +18,17 @@ constexpr Duration kReacquisitionStallTimeout = 5s;
 }  // namespace
 
 HostedGroup::HostedGroup(const attachment::Environment& environment, MigrationHistory& history,
-                         ConsoleArchive& consoles, const wire::GroupLayout& layout,
+                         ConsoleArchive& consoles, RecordStore* record_store, const wire::GroupLayout& layout,
                          AttachmentId attachment_id, std::function<void()> destroy)
     : runtime_(environment.runtime),
       history_(history),
       consoles_(consoles),
       destroy_(std::move(destroy)),
       group_id_(layout.group_id()),
-      attachment_(environment, layout, attachment_id) {}
+      attachment_(environment, layout, attachment_id),
+      recorder_(record_store, life_cycle_, attachment_, group_id_) {
+  attachment_.set_layout_observer([this] { update_record(); });
+}
 
 HostedGroup::~HostedGroup() {
   opened_.set_value(make_error(ErrorCode::kUnavailable, "{}", kHostStopReason));
@@ -46,6 +49,7 @@ void HostedGroup::open_as_owner(wire::OpenGroupRequest request) {
 void HostedGroup::open_as_incoming() {
   life_cycle_.enter_state(Incoming());
   attachment_.get_access().set_mode(AccessMode::kIncoming);
+  update_record();
   opened_.set_value({});
 }
 
@@ -54,7 +58,19 @@ void HostedGroup::open_suspended(SuspendedGroup suspended) {
     return open_as_incoming();
   }
   attachment_.get_run_lease().inherit_deadline(TimePoint(Duration(suspended.run_deadline_ns())));
+  // The cache may also have a flushed group, whose reacquisition a crash has interrupted.
+  if (const Result<ownership::RestartState> restored = attachment_.restore_disks()) {
+    suspended.set_is_live(true);
+    suspended.set_epoch(restored->epoch);
+  } else if (suspended.is_live()) {
+    restoration_ =
+        make_error(restored.error().code, "the cache has not kept the disks: {}", restored.error().message);
+  }
+  if (suspended.is_closing()) {
+    life_cycle_.request_end(EndRequest::kClose);
+  }
   life_cycle_.enter_state(Reopening{.suspended = std::move(suspended)});
+  update_record();
 }
 
 void HostedGroup::resume_suspended() {
@@ -66,9 +82,10 @@ void HostedGroup::resume_suspended() {
 void HostedGroup::receive_handoff(wire::PrepareRequest request) {
   attachment_.get_access().set_mode(AccessMode::kIncoming);
   attachment_.get_ownership().update_layout(request.layout());
-  life_cycle_.enter_state(Receiving{
-      .migration = std::make_unique<migration::IncomingMigration>(runtime_, attachment_, std::move(request)),
-      .has_incoming_clients = life_cycle_.is_in<Incoming>()});
+  life_cycle_.enter_state(
+      Receiving{.migration = std::make_unique<migration::IncomingMigration>(
+                    runtime_, attachment_, std::move(request), [this] { update_record(); }),
+                .has_incoming_clients = life_cycle_.is_in<Incoming>()});
   main_task_.spawn(run_incoming());
 }
 
@@ -85,6 +102,7 @@ Result<> HostedGroup::start_handoff(wire::StartMigrationRequest request) {
       Sending{.migration = std::make_unique<migration::OutgoingMigration>(
                   runtime_, attachment_, std::move(request),
                   std::bind_front(&ConvergenceGate::wait_until_permitted, &convergence_gate_))});
+  update_record();
   transition_requested_.notify_all();
   return {};
 }
@@ -143,6 +161,7 @@ Future<std::optional<SuspendedGroup>> HostedGroup::request_suspend() {
 
 void HostedGroup::request_end(EndRequest request) {
   life_cycle_.request_end(request);
+  update_record();
   convergence_gate_.stop_early_writeback();
   transition_requested_.notify_all();
   const Error cause{ErrorCode::kCancelled, life_cycle_.get_end_request() == EndRequest::kSuspend
@@ -207,6 +226,21 @@ wire::GroupStatus HostedGroup::get_status() const {
   if (is_switching) {
     status.set_state(wire::GROUP_STATE_SWITCHING);
   }
+  return status;
+}
+
+std::optional<wire::MigrationStatus> HostedGroup::get_migration_status() const {
+  if (const auto* outgoing = get_outgoing()) {
+    return outgoing->get_status();
+  }
+  const auto* reopening = life_cycle_.find_state<Reopening>();
+  if (reopening == nullptr || !reopening->suspended.has_outgoing()) {
+    return std::nullopt;
+  }
+  wire::MigrationStatus status;
+  status.set_migration_id(reopening->suspended.outgoing().migration_id());
+  status.set_group_id(group_id_);
+  status.set_reason("the source's daemon has restarted");
   return status;
 }
 
@@ -276,15 +310,55 @@ Task<Result<>> HostedGroup::acquire_and_boot(wire::OpenGroupRequest request) {
 Task<Result<>> HostedGroup::adopt_and_reacquire() {
   const SuspendedGroup& suspended = life_cycle_.find_state<Reopening>()->suspended;
   // Adopted first, so that the VM is killed if its disks cannot be reacquired.
+  Result<> result;
   if (suspended.definition().has_vm()) {
-    CO_RETURN_IF_ERROR(
-        co_await attachment_.adopt_vm(suspended.definition().vm(), suspended.detached_vm_state()));
+    result = co_await attachment_.adopt_vm(suspended.definition().vm(), suspended.detached_vm_state());
   }
-  co_return co_await reacquire_disks(Epoch(suspended.epoch()), suspended.checkpoints(), Epoch());
+  if (!result && suspended.is_live()) {
+    // As after a crash of the guest, the group stays until it is closed, which flushes its dirty data.
+    vm_exit_ = {.reason = "it was lost in a restart of the host's daemon: " + result.error().message};
+    result = {};
+  }
+  result = result ? restoration_ : result;
+  if (result) {
+    result = co_await reacquire_disks(suspended.is_live()
+                                          ? attachment_.get_disks().reacquire_after_crash()
+                                          : attachment_.get_ownership().reacquire_after_restart(
+                                                Epoch(suspended.epoch()), suspended.checkpoints()));
+  }
+  end_interrupted_handoff(result);
+  if (result && attachment_.get_vm() != nullptr && !life_cycle_.is_end_requested()) {
+    attachment_.get_vm()->continue_after_adoption();
+  }
+  co_return result;
 }
 
-Task<Result<>> HostedGroup::reacquire_disks(Epoch last_epoch, wire::LogCheckpoints checkpoints,
-                                            Epoch promised_epoch) {
+void HostedGroup::end_interrupted_handoff(const Result<>& reacquired) {
+  std::optional<wire::MigrationStatus> status = get_migration_status();
+  if (!status) {
+    return;
+  }
+  if (reacquired) {
+    status->set_outcome(vm_exit_ ? wire::MIGRATION_OUTCOME_FAILED : wire::MIGRATION_OUTCOME_ABORTED);
+    attachment_.get_environment().cleanup_tasks.spawn(
+        [&runtime = runtime_,
+         request = life_cycle_.find_state<Reopening>()->suspended.outgoing()]() -> Task<> {
+          co_await migration::DestinationClient(runtime, request).abort_handoff();
+        });
+  } else if (attachment_.get_ownership().is_handed_off()) {
+    status->set_outcome(wire::MIGRATION_OUTCOME_COMPLETED);
+    status->set_phase(wire::MIGRATION_PHASE_COMMIT);
+    if (hypervisor::VirtualMachine* vm = attachment_.get_vm()) {
+      vm->set_end_cause(hypervisor::EndCause::kHandedOff);
+    }
+  } else {
+    status->set_outcome(wire::MIGRATION_OUTCOME_FAILED);
+    status->set_reason(status->reason() + "; " + reacquired.error().message);
+  }
+  history_.add_outcome(*status);
+}
+
+Task<Result<>> HostedGroup::reacquire_disks(Task<Result<>> reacquisition) {
   // A close does not wait for storage to end the guest.
   TaskScope close_watch;
   close_watch.spawn([this]() -> Task<> {
@@ -293,8 +367,7 @@ Task<Result<>> HostedGroup::reacquire_disks(Epoch last_epoch, wire::LogCheckpoin
     }
     co_await stop_clients();
   });
-  CO_RETURN_IF_ERROR(co_await attachment_.get_ownership().reacquire_after_restart(
-      last_epoch, std::move(checkpoints), promised_epoch));
+  CO_RETURN_IF_ERROR(co_await reacquisition);
   start_serving();
   co_return {};
 }
@@ -342,13 +415,16 @@ void HostedGroup::end_incoming(Error cause) {
   ownership_watch_.cancel_all();
   life_cycle_.enter_state(Incoming());
   attachment_.reset_to_incoming();
+  update_record();
 }
 
 Task<> HostedGroup::serve_as_owner() {
   life_cycle_.enter_state(Owned());
+  update_record();
   opened_.set_value({});
   log_info("group owned: group_id={} epoch={}", group_id_, get_epoch());
   if (attachment_.get_vm() != nullptr) {
+    attachment_.get_vm()->set_state_observer([this] { update_record(); });
     vm_watch_.spawn(watch_vm());
   }
   while (life_cycle_.has_operation() || !life_cycle_.is_end_requested()) {
@@ -388,6 +464,7 @@ Task<Result<>> HostedGroup::run_outgoing() {
   if (outcome == wire::MIGRATION_OUTCOME_COMPLETED && attachment_.get_vm() != nullptr) {
     attachment_.get_vm()->set_end_cause(hypervisor::EndCause::kHandedOff);
     cancel_vm_tasks();
+    attachment_.get_vm()->set_state_observer([] {});
     attachment_.release_handed_off_vm();
   }
   // If only the VM has failed, the group stays until it is closed, which flushes its dirty data.
@@ -395,6 +472,7 @@ Task<Result<>> HostedGroup::run_outgoing() {
       (has_failed && !co_await attachment_.get_ownership().wait_until_serving())) {
     co_return make_error(ErrorCode::kNotOwner, "the disks were handed off");
   }
+  update_record();
   co_return {};
 }
 
@@ -414,7 +492,8 @@ Task<Result<>> HostedGroup::run_disk_change(DiskChange change) {
   prepared->disks->get_ownership().update_layout(previous.get_layout());
   attachment_.replace_disks(std::move(prepared->disks), prepared->promised_epoch);
   if (const Result<> reacquired =
-          co_await reacquire_disks(last_epoch, std::move(checkpoints), prepared->promised_epoch);
+          co_await reacquire_disks(attachment_.get_ownership().reacquire_after_restart(
+              last_epoch, std::move(checkpoints), prepared->promised_epoch));
       !reacquired) {
     change.result.set_value(Failure(reacquired.error()));
     closed_.set_value(Failure(reacquired.error()));
@@ -523,6 +602,7 @@ Task<> HostedGroup::suspend_reopening() {
 void HostedGroup::end_life_cycle(Error cause) {
   log_info("group removed: group_id={} epoch={} cause={:?}", group_id_,
            attachment_.get_ownership().get_epoch(), cause.message);
+  recorder_.erase_record();
   opened_.set_value(Failure(std::move(cause)));
   std::exchange(destroy_, nullptr)();
 }

@@ -10,6 +10,7 @@
 #include "host/convergence_gate.h"
 #include "host/group_closing.h"
 #include "host/group_life_cycle.h"
+#include "host/group_recorder.h"
 #include "host/group_suspension.h"
 #include "host/migration_history.h"
 #include "host/vm_calls.h"
@@ -35,7 +36,8 @@ class HostedGroup {
  public:
   // `destroy` must destroy this object. It is called from the group's own task when its life cycle ends.
   HostedGroup(const attachment::Environment& environment, MigrationHistory& history, ConsoleArchive& consoles,
-              const wire::GroupLayout& layout, AttachmentId attachment_id, std::function<void()> destroy);
+              RecordStore* record_store, const wire::GroupLayout& layout, AttachmentId attachment_id,
+              std::function<void()> destroy);
   ~HostedGroup();
   HostedGroup(const HostedGroup&) = delete;
   HostedGroup& operator=(const HostedGroup&) = delete;
@@ -60,6 +62,7 @@ class HostedGroup {
   // nothing for the next incarnation to reopen. Precondition: the steps of GroupSuspension have succeeded.
   Future<std::optional<SuspendedGroup>> request_suspend();
 
+  void update_record() const { recorder_.update_record(); }
   void record_controller_lease(const ControllerLease& lease);
   // Also permits convergence. It writes nothing back unless the group is idle or prepares a handoff.
   void start_early_writeback(std::shared_ptr<BandwidthLimiter> limiter);
@@ -75,6 +78,9 @@ class HostedGroup {
   // Null without such a handoff in progress.
   migration::IncomingMigration* get_incoming() const { return life_cycle_.get_incoming(); }
   migration::OutgoingMigration* get_outgoing() const { return life_cycle_.get_outgoing(); }
+
+  // Of the outgoing handoff in progress, which may be one that the previous daemon has left undecided.
+  std::optional<wire::MigrationStatus> get_migration_status() const;
 
   const GroupLifeCycle& get_life_cycle() const { return life_cycle_; }
   attachment::Attachment& get_attachment() { return attachment_; }
@@ -95,7 +101,8 @@ class HostedGroup {
   Task<Result<>> acquire_disks(const wire::OpenGroupRequest& request);
   Task<Result<>> acquire_and_boot(wire::OpenGroupRequest request);
   Task<Result<>> adopt_and_reacquire();
-  Task<Result<>> reacquire_disks(Epoch last_epoch, wire::LogCheckpoints checkpoints, Epoch promised_epoch);
+  Task<Result<>> reacquire_disks(Task<Result<>> reacquisition);
+  void end_interrupted_handoff(const Result<>& reacquired);
   void start_serving();
   Task<> run_open(Task<Result<>> open);
   Task<> run_incoming();
@@ -122,6 +129,8 @@ class HostedGroup {
   std::function<void()> destroy_;
   GroupId group_id_;
   std::optional<hypervisor::VmExit> vm_exit_;
+  // Why the cache has not kept the disks of a live record.
+  Result<> restoration_;
   RemovedLogs removed_logs_;
   Condition transition_requested_;
   Future<Result<>> opened_;
@@ -134,6 +143,7 @@ class HostedGroup {
   VmCalls vm_calls_{life_cycle_, attachment_, group_id_};
   GroupClosing closing_{life_cycle_, attachment_, holds_};
   GroupSuspension suspension_{life_cycle_, attachment_, holds_, vm_calls_};
+  GroupRecorder recorder_;
   TaskScope vm_watch_;
   TaskScope ownership_watch_;
   TaskScope main_task_;

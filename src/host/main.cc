@@ -1,14 +1,24 @@
+#include <sys/mman.h>
 #include <unistd.h>
 
+#include <charconv>
+
+#include "base/common/log_thread.h"
 #include "base/common/names.h"
 #include "base/daemon/daemon.h"
+#include "base/io/race.h"
 #include "base/process/process_handle.h"
 #include "base/runtime/transfer_threads.h"
+#include "base/uring/listening_socket.h"
 #include "base/uring/socket_address.h"
+#include "base/uring/system_call.h"
 #include "host/directory/clean_stop_file.h"
 #include "host/drivers/drivers.h"
 #include "host/drivers/socket_directory.h"
 #include "host/host.h"
+#include "host/launcher/core_dump.h"
+#include "host/launcher/launcher.h"
+#include "host/launcher/launcher_client.h"
 
 namespace handoff::host {
 namespace {
@@ -24,6 +34,12 @@ Result<std::pair<std::string, std::string>> parse_label(const std::string& text)
   return label;
 }
 
+// The options that only this file uses.
+struct ProcessOptions {
+  std::vector<std::string> labels;
+  Duration hang_timeout = 3s;
+};
+
 constexpr uint64_t kDefaultVmMemory = UINT64_MAX;
 
 // Leaves the cache with its metadata, and a twentieth of the machine for the kernel and the hypervisors.
@@ -34,7 +50,7 @@ uint64_t compute_default_vm_memory(uint64_t cache_bytes) {
   return std::max<uint64_t>(1, align_down(machine_bytes - std::min(machine_bytes, reserved_bytes), kMiB));
 }
 
-void declare_options(daemon::OptionSet& set, HostOptions& options, std::vector<std::string>& labels) {
+void declare_options(daemon::OptionSet& set, HostOptions& options, ProcessOptions& process_options) {
   set.add_size("cache-size", options.cache.capacity_bytes, "Memory for the cache of all disks",
                {1 * kMiB, 16 * kTiB});
   set.add_size("max-dirty", options.cache.max_dirty_bytes,
@@ -60,10 +76,14 @@ void declare_options(daemon::OptionSet& set, HostOptions& options, std::vector<s
                "Directory for Unix sockets; defaults to the data directory");
   set.add_string("zone", options.zone, "Reads go to storage servers of this zone, and VMs stay in it",
                  [](const std::string& text) { return validate_name("zone", text); });
-  set.add_strings("label", labels, "KEY=VALUE, for selecting hosts", [](const std::string& text) -> Result<> {
-    RETURN_IF_ERROR(parse_label(text));
-    return {};
-  });
+  set.add_duration("hang-timeout", process_options.hang_timeout,
+                   "Time after which a daemon whose event loop does not respond is restarted; 0s is never",
+                   {.max = 24h});
+  set.add_strings("label", process_options.labels, "KEY=VALUE, for selecting hosts",
+                  [](const std::string& text) -> Result<> {
+                    RETURN_IF_ERROR(parse_label(text));
+                    return {};
+                  });
 }
 
 // An interface may be configured after the start. Listing can wait for the kernel's lock of the interfaces.
@@ -77,15 +97,78 @@ Task<> refresh_machine_addresses(Runtime& runtime, std::vector<std::string>& add
   }
 }
 
-Task<Result<>> serve_until_shutdown(daemon::Context& context, Host& host, CleanStop clean_stop) {
-  CO_RETURN_IF_ERROR(co_await host.start(std::move(clean_stop)));
-  context.set_metrics_collector([&host] { return host.collect_metrics(); });
-  co_await context.wait_for_shutdown();
-  co_return co_await host.suspend_groups();
+// Returns the memfd that the launcher holds under `name`, which is empty for its first daemon.
+Result<uring::SharedDescriptor> open_retained_memory(const std::string& name) {
+  uring::DescriptorStore& store = uring::DescriptorStore::get_instance();
+  if (uring::SharedDescriptor memory = store.claim_descriptor(name)) {
+    return memory;
+  }
+  auto memory = std::make_shared<uring::Descriptor>(memfd_create(name.c_str(), MFD_CLOEXEC));
+  RETURN_IF_ERROR(uring::check_system_call(memory->get(), "create the memfd", name));
+  RETURN_IF_ERROR(store.add_descriptor(name, *memory));
+  return memory;
 }
 
-Task<Result<>> run_host(daemon::Context& context, HostOptions options, DriverOptions driver_options,
-                        std::vector<std::string> labels) {
+Result<> retain_listeners(const HostOptions& options, size_t shard_count) {
+  std::vector<std::string> texts{options.listen_address};
+  for (size_t index = 0; index < shard_count; ++index) {
+    texts.push_back(fmt::format("unix:{}/{}", options.socket_directory, get_nbd_socket_name(index)));
+  }
+  if (!options.hook_socket_path.empty()) {
+    texts.push_back("unix:" + options.hook_socket_path);
+  }
+  std::vector<uring::SocketAddress> addresses;
+  for (const std::string& text : texts) {
+    ASSIGN_OR_RETURN(const auto candidates, uring::resolve_address(text));
+    addresses.push_back(candidates.front());
+  }
+  uring::ListeningSocket::retain_sockets(addresses);
+  return {};
+}
+
+// Destructors would end the guests and discard the dirty data that the launcher keeps for its next daemon.
+void exit_if_successor_failed(const launcher::LauncherClient& launcher, const Result<>& result) {
+  if (!result && launcher.is_successor()) {
+    log_fatal_error("handoff-host: " + result.error().message);
+    std::_Exit(EXIT_FAILURE);
+  }
+}
+
+Task<Result<>> serve_until_shutdown(daemon::Context& context, const launcher::LauncherClient& launcher,
+                                    Host& host, CleanStop clean_stop, Duration hang_timeout) {
+  const Result<> started = co_await host.start(std::move(clean_stop));
+  exit_if_successor_failed(launcher, started);
+  CO_RETURN_IF_ERROR(started);
+  context.set_metrics_collector([&]() -> Task<MetricsSnapshot> {
+    MetricsSnapshot metrics = co_await host.collect_metrics();
+    metrics.add_counter("handoff_host_daemon_crashes_total",
+                        "Daemons that the launcher has replaced after a crash, a hang or a failed start.",
+                        launcher.get_crash_count());
+    co_return metrics;
+  });
+  const auto command = std::make_shared<Future<launcher::Command>>();
+  const std::jthread monitoring = launcher.start_monitoring(context.get_runtimes(), hang_timeout, command);
+  const auto wait_for_signal = [&]() -> Task<launcher::Command> {
+    co_await context.wait_for_shutdown();
+    co_return launcher::Command::kStop;
+  };
+  if (co_await race_tasks(command->wait(), wait_for_signal()) == launcher::Command::kReload) {
+    log_info("reload requested by signal");
+    co_await host.prepare_reload();
+    flush_log();
+    std::_Exit(launcher::kReloadExitCode);
+  }
+  if (command->is_ready()) {
+    log_info("shutdown requested by signal");
+  }
+  context.set_metrics_collector(nullptr);
+  const Result<> suspended = co_await host.suspend_groups();
+  supervisor::KillPipe::disarm_inherited_pipes();
+  co_return suspended;
+}
+
+Task<Result<>> run_host(daemon::Context& context, const launcher::LauncherClient& launcher,
+                        HostOptions options, DriverOptions driver_options, ProcessOptions process_options) {
   const daemon::CommonOptions& common = context.get_options();
   options.name = common.name;
   options.platform = common.platform;
@@ -109,10 +192,19 @@ Task<Result<>> run_host(daemon::Context& context, HostOptions options, DriverOpt
   if (options.vm_memory_capacity_bytes == kDefaultVmMemory) {
     options.vm_memory_capacity_bytes = compute_default_vm_memory(options.cache.capacity_bytes);
   }
-  for (const std::string& text : labels) {
+  for (const std::string& text : process_options.labels) {
     options.labels.insert(*parse_label(text));
   }
-  CO_RETURN_IF_ERROR(co_await check_data_directory(*context.get_runtimes()[0], options));
+  CO_RETURN_IF_ERROR(launcher.check_lock(options.data_directory));
+  // The launcher has held the directory since that check, and guests wait for its later daemons.
+  if (!launcher.is_successor()) {
+    CO_RETURN_IF_ERROR(co_await check_data_directory(*context.get_runtimes()[0], options));
+  }
+  options.crash_cause = launcher.get_crash_cause();
+  CO_ASSIGN_OR_RETURN(const uring::SharedDescriptor cache_memory, open_retained_memory("handoff-cache"));
+  options.cache.memory_fd = cache_memory->get();
+  CO_ASSIGN_OR_RETURN(const uring::SharedDescriptor record_memory, open_retained_memory("handoff-records"));
+  CO_ASSIGN_OR_RETURN(options.record_store, RecordStore::open(record_memory->get()));
   Drivers drivers(context.get_runtimes(), options, driver_options);
   options.create_hypervisors = std::bind_front(&Drivers::create_hypervisors, &drivers);
   options.add_driver_status = std::bind_front(&Drivers::add_status, &drivers);
@@ -122,35 +214,79 @@ Task<Result<>> run_host(daemon::Context& context, HostOptions options, DriverOpt
                       co_await lock_socket_directory(file_system, options,
                                                      std::bind_front(&Drivers::has_running_vms, &drivers)));
   CO_ASSIGN_OR_RETURN(CleanStop clean_stop, co_await read_clean_stop(file_system, options.data_directory));
+  CO_RETURN_IF_ERROR(merge_stored_records(*options.record_store, clean_stop));
+  if (launcher.is_successor()) {
+    clean_stop.set_suspend_time_ns(launcher.get_previous_exit_time().time_since_epoch().count());
+  }
   CO_RETURN_IF_ERROR(
       check_client_settings(clean_stop, get_client_settings(options, context.get_runtimes().size())));
-  CO_RETURN_IF_ERROR(drivers.remove_orphaned_vms(clean_stop));
-  CO_RETURN_IF_ERROR(co_await drivers.start_probes());
+  CO_RETURN_IF_ERROR(retain_listeners(options, context.get_runtimes().size()));
+  Result<> prepared = drivers.remove_orphaned_vms(clean_stop);
+  if (prepared) {
+    prepared = co_await drivers.start_probes();
+  }
+  exit_if_successor_failed(launcher, prepared);
+  CO_RETURN_IF_ERROR(prepared);
   Host host(context.get_runtimes(), std::move(options));
-  const Result<> served = co_await serve_until_shutdown(context, host, std::move(clean_stop));
+  const Result<> served = co_await serve_until_shutdown(context, launcher, host, std::move(clean_stop),
+                                                        process_options.hang_timeout);
   CO_RETURN_IF_ERROR(co_await host.stop_shards());
   co_return served;
+}
+
+int report_result(const Result<>& result) {
+  if (!result) {
+    fmt::print(stderr, "handoff-host: {}\n", result.error().message);
+  }
+  return result ? EXIT_SUCCESS : EXIT_FAILURE;
+}
+
+int run_reload_command(std::span<char*> arguments) {
+  constexpr int kUsageExitCode = 2;
+  const std::string_view text = arguments.size() == 1 ? arguments[0] : "";
+  pid_t pid = 0;
+  if (std::from_chars(text.begin(), text.end(), pid).ptr != text.end() || pid <= 0) {
+    fmt::print(stderr, "Usage: handoff-host reload PID\n");
+    return kUsageExitCode;
+  }
+  return report_result(launcher::reload_daemon(pid));
 }
 
 }  // namespace
 }  // namespace handoff::host
 
 int main(int argc, char** argv) {
+  if (argc > 1 && std::string_view(argv[1]) == "reload") {
+    return handoff::host::run_reload_command({argv + 2, argv + argc});
+  }
+  handoff::launcher::LauncherClient launcher;
   handoff::host::HostOptions options;
   options.transfer_runner = std::make_shared<handoff::TransferThreads>();
   handoff::host::DriverOptions driver_options;
-  std::vector<std::string> labels;
+  handoff::host::ProcessOptions process_options;
   handoff::daemon::Definition definition{
       .program_name = "handoff-host",
-      .description = "Runs VMs, exports their disks over NBD through a writeback cache, and migrates them.",
+      .description =
+          "Runs VMs, exports their disks over NBD through a writeback cache, and migrates them.\n"
+          "'handoff-host reload PID' replaces a running daemon, and keeps its guests and its cache.",
       .example =
           "handoff-host --name host-0 --data-dir /var/lib/handoff/host --controller 127.0.0.1:7401 "
           "--cache-size 8GiB",
       .run = [&](handoff::daemon::Context& context) {
-        return handoff::host::run_host(context, options, driver_options, labels);
+        return handoff::host::run_host(context, launcher, options, driver_options, process_options);
       }};
   definition.defaults.shard_count = 2;
-  handoff::host::declare_options(definition.options, options, labels);
+  handoff::host::declare_options(definition.options, options, process_options);
   handoff::host::declare_driver_options(definition.options, driver_options);
+  if (handoff::launcher::LauncherClient::has_launcher()) {
+    handoff::launcher::restrict_core_dumps();
+    if (const handoff::Result<> connected = launcher.connect(); !connected) {
+      return handoff::host::report_result(connected);
+    }
+    definition.inherits_lock = true;
+  } else {
+    definition.launch =
+        std::bind_front(handoff::launcher::run_launcher, std::vector<std::string>(argv + 1, argv + argc));
+  }
   return handoff::daemon::run_daemon(argc, argv, definition);
 }

@@ -53,7 +53,9 @@ Result<> run_process(const Definition& definition, const CommonOptions& options)
   RETURN_IF_ERROR(shards->run_and_wait(0, [&] {
     return create_directories_durably(shards->get_runtime(0).get_file_system(), options.data_directory);
   }));
-  ASSIGN_OR_RETURN(lock, lock_data_directory(options.data_directory));
+  if (!definition.inherits_lock) {
+    ASSIGN_OR_RETURN(lock, lock_data_directory(options.data_directory));
+  }
   log_info("starting {}: name={} data_dir={} shard_count={}", definition.program_name, options.name,
            options.data_directory, options.shard_count);
 
@@ -77,13 +79,19 @@ int run_daemon(int argc, const char* const* argv, const Definition& definition) 
     fmt::print("{}", *command_line->requested_output);
     return EXIT_SUCCESS;
   }
-  if (const Result<> status = run_process(definition, command_line->options); !status) {
-    log_fatal_error(fmt::format("{}: {}", definition.program_name, status.error().message));
+  const auto run_in_process = [&]() -> Result<int> {
+    RETURN_IF_ERROR(run_process(definition, command_line->options));
+    log_info("stopped {}: name={}", definition.program_name, command_line->options.name);
+    return EXIT_SUCCESS;
+  };
+  const Result<int> exit_code =
+      definition.launch ? definition.launch(command_line->options) : run_in_process();
+  if (!exit_code) {
+    log_fatal_error(fmt::format("{}: {}", definition.program_name, exit_code.error().message));
     return EXIT_FAILURE;
   }
-  log_info("stopped {}: name={}", definition.program_name, command_line->options.name);
   flush_log();
-  return EXIT_SUCCESS;
+  return *exit_code;
 }
 
 }  // namespace handoff::daemon

@@ -45,6 +45,10 @@ struct Definition {
   // Runs on shard 0, with the data directory created and locked. Before it returns, it must destroy the
   // objects that it created on other shards, on those shards.
   std::function<Task<Result<>>(Context&)> run;
+  // If set, it runs instead of the daemon once the options are valid, and returns the exit code.
+  std::function<Result<int>(const CommonOptions&)> launch;
+  // The parent process holds the lock of the data directory.
+  bool inherits_lock = false;
 };
 
 // The body of main(). Returns the exit code: 0, 1 for a failure or 2 for a usage error.

@@ -36,7 +36,7 @@ Result<> prepare_process() {
 }
 
 Result<uring::SharedDescriptor> lock_data_directory(const std::string& path) {
-  const std::string lock_path = path + "/daemon.lock";
+  const std::string lock_path = get_lock_path(path);
   auto descriptor = std::make_shared<const uring::Descriptor>(
       open(lock_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, S_IRUSR | S_IWUSR));
   RETURN_IF_ERROR(check_system_call(descriptor->get(), "open", lock_path));

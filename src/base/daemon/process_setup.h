@@ -14,6 +14,10 @@ namespace handoff::daemon {
 // Precondition: the process has one thread, so that every later thread inherits the signal mask.
 Result<> prepare_process();
 
+inline std::string get_lock_path(const std::string& data_directory) {
+  return data_directory + "/daemon.lock";
+}
+
 // Locks the existing directory `path` for as long as the result exists.
 // Returns kFailedPrecondition if another process holds the lock.
 Result<uring::SharedDescriptor> lock_data_directory(const std::string& path);

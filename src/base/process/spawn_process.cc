@@ -46,8 +46,8 @@ bool set_child_lifetime(const ChildSetup& setup) {
 
 bool set_child_descriptors(const ChildSetup& setup) {
   return dup2(setup.input_descriptor, STDIN_FILENO) >= 0 &&
-         dup2(setup.output_descriptor, STDOUT_FILENO) >= 0 &&
-         dup2(setup.output_descriptor, STDERR_FILENO) >= 0 &&
+         (setup.output_descriptor < 0 || (dup2(setup.output_descriptor, STDOUT_FILENO) >= 0 &&
+                                          dup2(setup.output_descriptor, STDERR_FILENO) >= 0)) &&
          close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC) == 0 &&
          std::ranges::all_of(setup.options.inherited_descriptors,
                              [](int descriptor) { return fcntl(descriptor, F_SETFD, 0) == 0; });
@@ -118,7 +118,9 @@ Result<pid_t> spawn_process(const SubprocessOptions& options) {
   RETURN_IF_ERROR(check_system_call(input.get(), "open", "/dev/null"));
   const Descriptor output(
       open(options.output_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  RETURN_IF_ERROR(check_system_call(output.get(), "open", options.output_path));
+  if (!options.output_path.empty()) {
+    RETURN_IF_ERROR(check_system_call(output.get(), "open", options.output_path));
+  }
 
   // The child writes errno to this pipe on failure. A successful exec closes it.
   std::array<int, 2> error_pipe{};

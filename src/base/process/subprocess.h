@@ -17,7 +17,8 @@ namespace handoff {
 struct SubprocessOptions {
   // arguments[0] is the program, which is searched in PATH unless it contains a slash.
   std::vector<std::string> arguments;
-  // Standard output and standard error are appended to this file. Standard input is /dev/null.
+  // Standard output and standard error are appended to this file, or inherited if it is empty. Standard
+  // input is /dev/null.
   std::string output_path = "/dev/null";
   // Stay open in the child under the same numbers, which must exceed 2. All others are closed.
   std::vector<int> inherited_descriptors;

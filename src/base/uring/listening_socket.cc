@@ -2,9 +2,11 @@
 
 #include <sys/stat.h>
 
+#include <set>
 #include <system_error>
 
 #include "base/common/log.h"
+#include "base/uring/descriptor_store.h"
 #include "base/uring/system_call.h"
 
 namespace handoff::uring {
@@ -12,6 +14,12 @@ namespace {
 
 constexpr int kUnixSendBufferSize = 1 << 20;
 constexpr Duration kAcceptRetryInterval = 50ms;
+constexpr char kListenerNamePrefix[] = "listener.";
+
+std::set<std::string>& get_retained_names() {
+  static std::set<std::string> names;
+  return names;
+}
 
 std::optional<ino_t> get_socket_file_inode(const SocketAddress& address) {
   struct stat status{};
@@ -32,9 +40,7 @@ Result<> remove_stale_socket_file(const SocketAddress& address) {
   return check_system_call(unlink(address.get_unix_path()), "remove stale socket", address.get_unix_path());
 }
 
-}  // namespace
-
-Result<std::shared_ptr<ListeningSocket>> ListeningSocket::create(const SocketAddress& address) {
+Result<SharedDescriptor> bind_and_listen(const SocketAddress& address) {
   const std::string text = address.to_string();
   ASSIGN_OR_RETURN(SharedDescriptor descriptor, create_socket(address, SOCK_NONBLOCK));
   const int number = descriptor->get();
@@ -45,18 +51,51 @@ Result<std::shared_ptr<ListeningSocket>> ListeningSocket::create(const SocketAdd
   }
   RETURN_IF_ERROR(check_system_call(bind(number, address.as_sockaddr(), address.length), "bind", text));
   RETURN_IF_ERROR(check_system_call(listen(number, SOMAXCONN), "listen on", text));
-  SocketAddress bound;
-  RETURN_IF_ERROR(
-      check_system_call(getsockname(number, bound.as_sockaddr(), &bound.length), "getsockname", text));
-  return std::shared_ptr<ListeningSocket>(new ListeningSocket(std::move(descriptor), bound));
+  return descriptor;
 }
 
-ListeningSocket::ListeningSocket(SharedDescriptor descriptor, const SocketAddress& address)
+}  // namespace
+
+void ListeningSocket::retain_sockets(const std::vector<SocketAddress>& addresses) {
+  for (const SocketAddress& address : addresses) {
+    get_retained_names().insert(kListenerNamePrefix + address.to_string());
+  }
+  DescriptorStore& store = DescriptorStore::get_instance();
+  for (const auto& [name, descriptor] : store.list_unclaimed(kListenerNamePrefix)) {
+    if (!get_retained_names().contains(name)) {
+      shutdown(descriptor->get(), SHUT_RDWR);
+      store.remove_descriptor(name);
+    }
+  }
+}
+
+Result<std::shared_ptr<ListeningSocket>> ListeningSocket::create(const SocketAddress& address) {
+  const std::string name = kListenerNamePrefix + address.to_string();
+  const bool is_retained = get_retained_names().contains(name);
+  DescriptorStore& store = DescriptorStore::get_instance();
+  SharedDescriptor descriptor = is_retained ? store.claim_descriptor(name) : nullptr;
+  if (!descriptor || (address.is_unix() && !get_socket_file_inode(address))) {
+    ASSIGN_OR_RETURN(descriptor, bind_and_listen(address));
+    RETURN_IF_ERROR(is_retained ? store.add_descriptor(name, *descriptor) : Result<>());
+  }
+  SocketAddress bound;
+  RETURN_IF_ERROR(check_system_call(getsockname(descriptor->get(), bound.as_sockaddr(), &bound.length),
+                                    "getsockname", address.to_string()));
+  return std::shared_ptr<ListeningSocket>(
+      new ListeningSocket(std::move(descriptor), bound, is_retained ? name : ""));
+}
+
+ListeningSocket::ListeningSocket(SharedDescriptor descriptor, const SocketAddress& address,
+                                 std::string store_name)
     : descriptor_(std::move(descriptor)),
       address_(address),
-      socket_file_inode_(get_socket_file_inode(address)) {}
+      socket_file_inode_(get_socket_file_inode(address)),
+      store_name_(std::move(store_name)) {}
 
 ListeningSocket::~ListeningSocket() {
+  if (!store_name_.empty()) {
+    DescriptorStore::get_instance().remove_descriptor(store_name_);
+  }
   if (socket_file_inode_ && socket_file_inode_ == get_socket_file_inode(address_)) {
     unlink(address_.get_unix_path());
   }

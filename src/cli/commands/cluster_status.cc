@@ -49,6 +49,8 @@ Output make_node_row(const cluster::Node& node, const v1::Node* report) {
       .set_field("state", get_node_state(node, report))
       .set_field("address", node.api_address.empty() ? node.listen_address : node.api_address)
       .set_field("pid", node.pid ? Output::Value(static_cast<uint64_t>(*node.pid)) : nullptr)
+      .set_field("daemon_pid",
+                 node.daemon_pid ? Output::Value(static_cast<uint64_t>(*node.daemon_pid)) : nullptr)
       .set_field("data_dir", node.data_directory)
       .set_field("log_file", node.log_path)
       .set_field("listen_address", node.listen_address)

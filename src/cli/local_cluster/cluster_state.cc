@@ -8,6 +8,7 @@
 
 #include "base/common/names.h"
 #include "base/common/units.h"
+#include "base/process/proc_files.h"
 #include "base/uring/system_call.h"
 #include "cli/client/atomic_file.h"
 #include "cli/client/private_directory.h"
@@ -44,6 +45,19 @@ Result<std::optional<uring::ProcessHandle>> find_process(const NodeRecord& node)
     return std::nullopt;
   }
   return std::move(*process);
+}
+
+// The children of a host of version 0.2.0 have other arguments.
+std::optional<uring::ProcessHandle> find_daemon(const NodeRecord& node) {
+  pid_t pid = 0;
+  if (get_role(node) != NodeRole::kHost ||
+      !(std::ifstream(fmt::format("/proc/{0}/task/{0}/children", node.pid())) >> pid)) {
+    return std::nullopt;
+  }
+  const auto process = uring::ProcessHandle::open(pid);
+  const bool is_daemon =
+      process && std::ranges::count(uring::read_process_strings(pid, "cmdline"), "--name=" + node.name()) > 0;
+  return is_daemon ? std::optional(*process) : std::nullopt;
 }
 
 Result<ClusterState> ClusterState::load(const std::string& directory) {

@@ -20,6 +20,8 @@ inline NodeRole get_role(const NodeRecord& node) { return static_cast<NodeRole>(
 
 // Returns nullopt if the node is down. Reaps it if it was a child of this process.
 Result<std::optional<uring::ProcessHandle>> find_process(const NodeRecord& node);
+// Returns the daemon of a host whose process runs.
+std::optional<uring::ProcessHandle> find_daemon(const NodeRecord& node);
 
 // The state file and the layout of a local cluster's directory.
 struct ClusterState {

@@ -1,5 +1,6 @@
 #include "cli/local_cluster/local_cluster.h"
 
+#include <csignal>
 #include <filesystem>
 #include <set>
 
@@ -30,6 +31,9 @@ Result<Node> inspect_node(const ClusterState& state, const NodeRecord& record) {
   ASSIGN_OR_RETURN(const auto process, find_process(record));
   if (process) {
     node.pid = record.pid();
+    if (const auto daemon = find_daemon(record)) {
+      node.daemon_pid = daemon->get_identity().pid;
+    }
     node.is_frozen = process->is_stopped();
   }
   return node;
@@ -147,7 +151,10 @@ Result<> LocalCluster::signal_node(const std::string& name, int signal_number) c
   if (!process) {
     return make_error(ErrorCode::kFailedPrecondition, "node {} is down", name);
   }
-  return process->send_signal(signal_number);
+  RETURN_IF_ERROR(process->send_signal(signal_number));
+  // The daemon would follow its launcher only after a delay.
+  const auto daemon = signal_number == SIGSTOP ? find_daemon(*record) : std::nullopt;
+  return daemon ? daemon->send_signal(signal_number) : Result<>();
 }
 
 }  // namespace handoff::cluster

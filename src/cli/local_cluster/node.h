@@ -40,6 +40,8 @@ struct Node {
   std::string log_path;
   // Absent if the process has ended, also while it is a zombie.
   std::optional<pid_t> pid;
+  // Of a host: the child of the launcher, whose ID is `pid`. Absent while it is being restarted.
+  std::optional<pid_t> daemon_pid;
   // Stopped by SIGSTOP.
   bool is_frozen = false;
 };

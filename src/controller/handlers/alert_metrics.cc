@@ -41,6 +41,9 @@ HostNameSet list_hosts_in_maintenance(const LeadershipTerm& term) {
 void add_host_metrics(const LeadershipTerm& term, MetricsSnapshot& metrics) {
   const HostNameSet maintained_names = list_hosts_in_maintenance(term);
   for (const auto& [name, host] : term.inventory.hosts) {
+    metrics.add_counter("handoff_controller_host_crashes_total",
+                        "Starts of a host's daemon that no graceful stop or reload had announced.",
+                        host->record.crash_count(), {{"host", name}});
     if (host->state == v1::NODE_STATE_DOWN) {
       const bool is_expected = host->record.is_cordoned() && maintained_names.contains(name);
       metrics.add_gauge("handoff_controller_host_down", "1 for each host that is down.", 1,

@@ -15,6 +15,7 @@ v1::Host describe_host(const Host& host) {
   description.set_is_cordoned(host.record.is_cordoned());
   *description.mutable_cordon_owners() = host.record.cordon_owners();
   description.set_crash_count(host.record.crash_count());
+  description.set_last_crash(host.record.last_crash());
   description.set_vm_crash_count(host.record.vm_crashes().count());
   description.set_last_crashed_vm(host.record.vm_crashes().last_vm());
   *description.mutable_labels() = host.record.labels();

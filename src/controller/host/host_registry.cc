@@ -249,6 +249,13 @@ void HostRegistry::update_host(Host& host, const wire::HostStatus& status) {
                            host.record.incarnation() != status.incarnation() &&
                            !contains_value(status.stopped_incarnations(), host.record.incarnation());
   record.set_crash_count(host.record.crash_count() + (has_crashed ? 1 : 0));
+  record.set_last_crash(host.record.last_crash());
+  if (has_crashed) {
+    record.set_last_crash(status.crash_cause().empty()
+                              ? "the machine or the launcher of handoff-host ended without a graceful stop"
+                              : sanitize_reason(status.crash_cause()));
+    log_warning("host has crashed: host={} cause={:?}", status.name(), record.last_crash());
+  }
   *record.mutable_vm_crashes() = host.record.vm_crashes();
   if (!google::protobuf::util::MessageDifferencer::Equals(record, host.record)) {
     *context_.inventory.edit_record(host) = std::move(record);

@@ -79,6 +79,28 @@ Task<Result<>> remove_clean_stop(FileSystem& file_system, std::string data_direc
   co_return co_await file_system.sync_directory(data_directory);
 }
 
+Result<> merge_stored_records(RecordStore& store, CleanStop& clean_stop) {
+  const std::map<uint64_t, std::string> records = store.take_initial_records();
+  for (auto* groups : {clean_stop.mutable_groups(), clean_stop.mutable_incoming_groups()}) {
+    const auto is_stored = [&](const SuspendedGroup& group) {
+      return records.contains(group.definition().layout().group_id());
+    };
+    groups->erase(std::remove_if(groups->begin(), groups->end(), is_stored), groups->end());
+  }
+  for (const auto& [key, contents] : records) {
+    CleanStop host_record;
+    if (!(key == kHostRecordKey ? host_record.ParseFromString(contents)
+                                : clean_stop.add_groups()->ParseFromString(contents))) {
+      return make_error(ErrorCode::kCorruption, "cannot parse a stored record: key={}", key);
+    }
+    if (key == kHostRecordKey) {
+      clean_stop.clear_stopped_incarnations();
+      clean_stop.MergeFrom(host_record);
+    }
+  }
+  return {};
+}
+
 ClientSettings get_client_settings(const HostOptions& options, size_t shard_count) {
   ClientSettings settings;
   settings.set_boot_id(options.boot_id);

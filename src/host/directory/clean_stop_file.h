@@ -2,6 +2,7 @@
 
 #include "base/io/file_system.h"
 #include "host/directory/clean_stop.pb.h"
+#include "host/directory/record_store.h"
 #include "host/host_options.h"
 
 namespace handoff::host {
@@ -28,6 +29,11 @@ class CleanStopWriter {
 Task<Result<CleanStop>> read_clean_stop(FileSystem& file_system, std::string data_directory);
 // A record that outlives this call is harmless: storage refuses a second reacquisition with the same epoch.
 Task<Result<>> remove_clean_stop(FileSystem& file_system, std::string data_directory);
+
+// The RecordStore has a CleanStop without groups under this key, and a SuspendedGroup under each group's ID.
+inline constexpr uint64_t kHostRecordKey = 0;
+// Adds the initial records of `store`, which are newer than the file of `clean_stop`.
+Result<> merge_stored_records(RecordStore& store, CleanStop& clean_stop);
 
 ClientSettings get_client_settings(const HostOptions& options, size_t shard_count);
 // Fails if the clients of `clean_stop` may still run, and could not reach a host with `settings`.

@@ -10,7 +10,7 @@
 namespace handoff::host {
 
 // Fails if the data directory belongs to another host or cluster. It must precede every other use of the
-// directory, whose records name the processes and disks of its owner.
+// directory, whose records name the processes and disks of its owner. It may wait for a controller.
 Task<Result<>> check_data_directory(Runtime& runtime, const HostOptions& options);
 
 // The identity and the witnesses in a host's data directory. A failed write is repeated later.

@@ -1,1 +1,1 @@
-handoff_add_library(handoff_host_drivers handoff_host handoff_daemon handoff_qemu_driver handoff_workload_driver)
+handoff_add_library(handoff_host_drivers handoff_host handoff_launcher handoff_qemu_driver handoff_workload_driver)

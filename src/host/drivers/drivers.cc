@@ -48,16 +48,18 @@ bool Drivers::has_running_vms() const { return qemu::has_running_instance(qemu_d
 Result<> Drivers::remove_orphaned_vms(const CleanStop& clean_stop) {
   std::vector<std::string> detached_states;
   for (const SuspendedGroup& group : clean_stop.groups()) {
-    if (group.definition().has_vm()) {
+    if (group.definition().vm().has_qemu()) {
       RETURN_IF_ERROR(qemu::check_detached_vm_version(group.definition().vm(), group.detached_vm_state()));
       if (!clean_stop.has_settings() && qemu::is_detached_vm_running(group.detached_vm_state())) {
         return make_error(ErrorCode::kFailedPrecondition,
                           "vm {} still runs, and handoff-host 0.1 suspended it; upgrade to 0.2.0 first",
                           group.definition().vm().name());
       }
+      detached_states.push_back(group.detached_vm_state());
     }
-    detached_states.push_back(group.detached_vm_state());
   }
+  supervisor::KillPipe::remove_unused_pipes();
+  RETURN_IF_ERROR(guest_process_.adopt_process());
   return qemu::remove_orphaned_instances(qemu_directory_, detached_states, detached_processes_);
 }
 

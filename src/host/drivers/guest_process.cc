@@ -1,11 +1,13 @@
 #include "host/drivers/guest_process.h"
 
+#include <csignal>
 #include <filesystem>
 
 #include "base/common/log.h"
 #include "base/io/combinators.h"
 #include "base/io/cross_shard.h"
 #include "base/process/blocking_call.h"
+#include "base/process/process_handle.h"
 #include "base/process/spawn_process.h"
 #include "host/supervisor/oom_score.h"
 
@@ -22,6 +24,7 @@ GuestProcess::GuestProcess(std::vector<Runtime*> runtimes, const HostOptions& ho
                            const GuestProcessOptions& options)
     : runtimes_(std::move(runtimes)) {
   command_.output_path = host.data_directory + "/guest.log";
+  command_.die_with_parent = false;
   std::vector<std::string>& arguments = command_.arguments;
   arguments = {options.program_path.empty()
                    ? uring::get_sibling_program_path(kProgramName).value_or(kProgramName)
@@ -35,6 +38,27 @@ GuestProcess::GuestProcess(std::vector<Runtime*> runtimes, const HostOptions& ho
     arguments.push_back("--history-dir=" + options.history_directory);
     arguments.push_back(fmt::format("--history-limit={}", options.history_limit_bytes));
   }
+}
+
+GuestProcess::~GuestProcess() {
+  if (process_) {
+    std::ignore = process_->send_signal(SIGKILL);
+  }
+}
+
+Result<> GuestProcess::adopt_process() {
+  const pid_t pid = supervisor::KillPipe::find_inherited_target(kProgramName);
+  if (pid == 0) {
+    return {};
+  }
+  const auto adopt = [&]() -> Result<> {
+    ASSIGN_OR_RETURN(const uring::ProcessHandle handle, uring::ProcessHandle::open(pid));
+    ASSIGN_OR_RETURN(process_, Subprocess::adopt(handle.get_identity()));
+    tasks_->spawn(watch_process());
+    return kill_pipe_.arm(pid, kProgramName);
+  };
+  const Result<> adopted = adopt();
+  return !adopted && adopted.error().code == ErrorCode::kNotFound ? Result<>() : adopted;
 }
 
 Task<Result<>> GuestProcess::ensure_running(size_t calling_shard_index) {
@@ -71,9 +95,19 @@ Task<Result<>> GuestProcess::start_process() {
       std::error_code error;
       std::filesystem::remove(path, error);
     }
-    return Subprocess::start(command);
+    // The destruction of the pipe ends the process if this call has been cancelled.
+    Result<std::unique_ptr<Subprocess>> process = Subprocess::start(command);
+    supervisor::KillPipe kill_pipe;
+    Result<> armed = process ? kill_pipe.arm((*process)->get_identity().pid, kProgramName) : Result<>();
+    return std::tuple(std::move(process), std::move(kill_pipe), std::move(armed));
   };
-  CO_ASSIGN_OR_RETURN(process_, co_await uring::call_on_worker(start_program));
+  auto [process, kill_pipe, armed] = co_await uring::call_on_worker(start_program);
+  CO_ASSIGN_OR_RETURN(process_, std::move(process));
+  kill_pipe_ = std::move(kill_pipe);
+  if (!armed) {
+    std::ignore = std::exchange(process_, nullptr)->send_signal(SIGKILL);
+    co_return armed;
+  }
   supervisor::prefer_as_oom_victim(process_->get_identity().pid);
   tasks_->spawn(watch_process());
   co_return {};
@@ -84,6 +118,7 @@ Task<> GuestProcess::watch_process() {
   log_warning("handoff-guest exited: exit_code={} signal_number={} log={}", status.exit_code.value_or(-1),
               status.signal_number.value_or(0), command_.output_path);
   process_.reset();
+  kill_pipe_ = {};
 }
 
 }  // namespace handoff::host

@@ -3,6 +3,7 @@
 #include "base/common/sizes.h"
 #include "base/process/subprocess.h"
 #include "host/host_options.h"
+#include "host/supervisor/kill_pipe.h"
 
 namespace handoff::host {
 
@@ -15,11 +16,14 @@ struct GuestProcessOptions {
 };
 
 // The handoff-guest process of a host, with one shard for each shard of the host. It is killed on
-// destruction and when the host process ends. Create and destroy this object on shard 0.
+// destruction and when the launcher ends. Create and destroy this object on shard 0.
 class GuestProcess {
  public:
   GuestProcess(std::vector<Runtime*> runtimes, const HostOptions& host, const GuestProcessOptions& options);
+  ~GuestProcess();
 
+  // Takes over the process of the launcher's previous daemon, if it runs.
+  Result<> adopt_process();
   std::string get_address(size_t shard_index) const { return "unix:" + socket_paths_[shard_index]; }
   // Starts the process unless it is running, and returns when it accepts connections.
   Task<Result<>> ensure_running(size_t calling_shard_index);
@@ -33,6 +37,7 @@ class GuestProcess {
   std::vector<std::string> socket_paths_;
   SubprocessOptions command_;
   std::unique_ptr<Subprocess> process_;
+  supervisor::KillPipe kill_pipe_;
   Semaphore start_mutex_{1};
   const std::shared_ptr<TaskScope> tasks_ = std::make_shared<TaskScope>();
 };

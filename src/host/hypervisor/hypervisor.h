@@ -206,9 +206,23 @@ class VirtualMachine {
   virtual Result<std::string> detach() = 0;
   // An upper bound of the size of detach()'s result, or nullopt if detach() fails for this driver.
   virtual std::optional<uint64_t> get_max_detached_state_size() const { return std::nullopt; }
+  // Returns the argument for Hypervisor::adopt_vm if the daemon ended now without a call of detach. It is
+  // empty if the guest could not continue then.
+  virtual std::string save_state() const { return ""; }
+  // `observer` is called when an earlier result of save_state must no longer be used.
+  void set_state_observer(std::function<void()> observer) { state_observer_ = std::move(observer); }
+  // Follows adopt_vm once this host owns the disks again, or is their new owner. Until then, a guest that a
+  // handoff has stopped must not run. It ends the earlier daemon's memory transfer, and does not wait.
+  virtual void continue_after_adoption() {}
   // Of the source of a completed handoff. If it returns a task, this object must exist until that has ended,
   // and calls no function of its VmConfig any more.
   virtual std::optional<Task<>> delay_destruction() { return std::nullopt; }
+
+ protected:
+  void notify_state_observer() const { state_observer_(); }
+
+ private:
+  std::function<void()> state_observer_ = [] {};
 };
 
 // A driver. Each shard of a host has its own instance, which outlives its VMs.

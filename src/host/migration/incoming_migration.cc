@@ -23,8 +23,10 @@ Duration measure_pause(TimePoint pause_start_time) {
 }
 
 IncomingMigration::IncomingMigration(Runtime& runtime, attachment::Attachment& attachment,
-                                     wire::PrepareRequest request)
-    : attachment_(attachment), request_(std::move(request)) {
+                                     wire::PrepareRequest request, std::function<void()> on_resuming_change)
+    : attachment_(attachment),
+      request_(std::move(request)),
+      on_resuming_change_(std::move(on_resuming_change)) {
   id_.set_migration_id(request_.migration_id());
   id_.set_group_id(request_.layout().group_id());
   id_.set_destination_token(runtime.generate_random());
@@ -45,6 +47,7 @@ Task<Result<>> IncomingMigration::run() {
   copy_ticket_.reset();
   const TimePoint load_end_time = get_time();
   if (result && !recorded_.is_ready()) {
+    set_resuming(true);
     steps_.spawn([this]() -> Task<> {
       recorded_.set_value(co_await attachment_.get_ownership().get_destination().resume_released(release_));
     });
@@ -70,6 +73,7 @@ Task<Result<>> IncomingMigration::run() {
     resumed_.set_value(result);
     co_return result;
   }
+  set_resuming(false);
   result.error().message = describe_failure(result.error());
   failure_ = result.error().message;
   if (attachment_.get_ownership().get_destination().check_can_abort()) {
@@ -202,6 +206,7 @@ bool IncomingMigration::try_revoke_commit() {
     return false;
   }
   const Error cause{ErrorCode::kCancelled, "the source revoked the commit"};
+  set_resuming(false);
   steps_.cancel_all();
   request_abort(cause);
   recorded_.set_value(Failure(cause));
@@ -310,6 +315,12 @@ Task<> IncomingMigration::enforce_idle_timeout() {
 Task<> IncomingMigration::abort_on_vm_exit() {
   const hypervisor::VmExit exit = co_await attachment_.get_vm()->wait_for_exit();
   request_abort({ErrorCode::kFailedPrecondition, "the incoming VM exited: " + exit.reason});
+}
+
+void IncomingMigration::set_resuming(bool is_resuming) {
+  if (std::exchange(is_resuming_, is_resuming) != is_resuming) {
+    on_resuming_change_();
+  }
 }
 
 void IncomingMigration::fail_pending_requests(const Error& cause) {

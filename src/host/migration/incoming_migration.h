@@ -14,8 +14,10 @@ Duration measure_pause(TimePoint pause_start_time);
 // step at most once and returns that step's future, which gets a value even if this object is destroyed.
 class IncomingMigration {
  public:
-  // Precondition: `attachment` is in incoming mode and has no VM.
-  IncomingMigration(Runtime& runtime, attachment::Attachment& attachment, wire::PrepareRequest request);
+  // Precondition: `attachment` is in incoming mode and has no VM. on_resuming_change is called when
+  // is_resuming has changed, before storage or the source can learn of that.
+  IncomingMigration(Runtime& runtime, attachment::Attachment& attachment, wire::PrepareRequest request,
+                    std::function<void()> on_resuming_change);
   ~IncomingMigration();
   IncomingMigration(const IncomingMigration&) = delete;
   IncomingMigration& operator=(const IncomingMigration&) = delete;
@@ -25,6 +27,8 @@ class IncomingMigration {
 
   const wire::HandoffId& get_id() const { return id_; }
   const std::string& get_vm_name() const { return request_.vm().name(); }
+  // From the RESUMED record on, unless this destination gives up.
+  bool is_resuming() const { return is_resuming_; }
   bool has_started_acquiring() const { return acquire_requested_.is_ready(); }
 
   Future<Result<wire::PrepareResponse>> get_prepare_result() const { return prepared_; }
@@ -64,10 +68,13 @@ class IncomingMigration {
   Task<Result<>> resume_as_owner();
   Task<> enforce_idle_timeout();
   Task<> abort_on_vm_exit();
+  void set_resuming(bool is_resuming);
   void fail_pending_requests(const Error& cause);
 
   attachment::Attachment& attachment_;
   wire::PrepareRequest request_;
+  std::function<void()> on_resuming_change_;
+  bool is_resuming_ = false;
   wire::HandoffId id_;
   TimePoint last_request_time_;
   // On this host's clock. kNoDeadline until a commit request has stated it.

@@ -27,6 +27,7 @@ class OutgoingMigration {
   void record_resumption() { resumption_reported_.set_value(true); }
 
   MigrationId get_id() const { return MigrationId(request_.migration_id()); }
+  const wire::StartMigrationRequest& get_request() const { return request_; }
   bool has_started_releasing() const { return status_.phase() >= wire::MIGRATION_PHASE_RELEASE; }
   wire::MigrationStatus get_status() const;
 

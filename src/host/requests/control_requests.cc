@@ -44,9 +44,16 @@ migration::OutgoingMigration* find_outgoing(GroupTable& table, GroupId group_id,
   return outgoing != nullptr && outgoing->get_id() == migration_id ? outgoing : nullptr;
 }
 
+std::optional<wire::MigrationStatus> find_pending_migration(GroupTable& table, GroupId group_id,
+                                                            MigrationId migration_id) {
+  const Result<HostedGroup*> group = table.find_group(group_id);
+  const auto status = group ? (*group)->get_migration_status() : std::nullopt;
+  return status && status->migration_id() == migration_id ? status : std::nullopt;
+}
+
 Result<wire::MigrationStatus> find_migration(GroupTable& table, GroupId group_id, MigrationId migration_id) {
-  if (const auto* outgoing = find_outgoing(table, group_id, migration_id)) {
-    return outgoing->get_status();
+  if (auto pending = find_pending_migration(table, group_id, migration_id)) {
+    return std::move(*pending);
   }
   if (const auto* outcome = table.get_history().find_outcome(migration_id)) {
     return *outcome;
@@ -270,7 +277,7 @@ Task<Result<wire::MigrationStatus>> start_migration(GroupTable& table, wire::Sta
 Task<Result<wire::MigrationStatus>> get_migration(GroupTable& table, wire::GetMigrationRequest request) {
   const TimePoint deadline =
       get_time() + Duration(std::min<uint64_t>(request.wait_ns(), kMaxMigrationWait.count()));
-  while (find_outgoing(table, GroupId(request.group_id()), MigrationId(request.migration_id())) != nullptr &&
+  while (find_pending_migration(table, GroupId(request.group_id()), MigrationId(request.migration_id())) &&
          get_time() < deadline) {
     co_await table.get_history().wait_for_outcome(deadline);
   }
@@ -282,7 +289,8 @@ Task<Result<wire::Empty>> cancel_migration(GroupTable& table, wire::CancelMigrat
   if (auto* outgoing =
           find_outgoing(table, GroupId(request.group_id()), MigrationId(request.migration_id()))) {
     outgoing->cancel(reason);
-  } else {
+  } else if (!find_pending_migration(table, GroupId(request.group_id()),
+                                     MigrationId(request.migration_id()))) {
     wire::MigrationStatus status;
     status.set_migration_id(request.migration_id());
     status.set_group_id(request.group_id());

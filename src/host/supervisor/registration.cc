@@ -5,8 +5,6 @@
 #include <sys/timerfd.h>
 
 #include <algorithm>
-#include <array>
-#include <cstring>
 
 #include "base/common/log.h"
 #include "base/uring/descriptor_passing.h"
@@ -24,14 +22,6 @@ struct Message {
   uint32_t format_version = kFormatVersion;
   int32_t pid = 0;
   uint64_t start_time = 0;
-};
-
-struct MessageBuffers {
-  Message message;
-  iovec vector{&message, sizeof(message)};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
-  msghdr header{
-      .msg_iov = &vector, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
 };
 
 }  // namespace
@@ -64,16 +54,10 @@ Result<> send_registration(const uring::Descriptor& connection, const Registrati
 }
 
 Result<Registration> receive_registration(const uring::Descriptor& connection) {
-  MessageBuffers buffers;
-  const ssize_t size = recvmsg(connection.get(), &buffers.header, MSG_CMSG_CLOEXEC | MSG_DONTWAIT);
+  Message message;
+  auto [size, timer] = uring::receive_descriptor(connection, std::as_writable_bytes(std::span(&message, 1)));
   RETURN_IF_ERROR(check_system_call(size, "receive", "a registration"));
-  int number = -1;
-  if (const cmsghdr* rights = CMSG_FIRSTHDR(&buffers.header)) {
-    std::memcpy(&number, CMSG_DATA(rights), sizeof(number));
-  }
-  auto timer = std::make_shared<uring::Descriptor>(number);
-  const Message& message = buffers.message;
-  if (size != sizeof(message) || message.format_version != kFormatVersion || !timer->is_valid()) {
+  if (size != sizeof(message) || message.format_version != kFormatVersion || !timer) {
     return make_error(ErrorCode::kProtocolError, "invalid registration: size={} format_version={}", size,
                       message.format_version);
   }

@@ -38,7 +38,7 @@ def wait_for_log(cluster, name, text):
 def test_all_daemons_accept_again(make_cluster, options):
     cluster = make_cluster().start("--hosts", 2, *options)
     cluster.create_workload_vm("vm")
-    pids = {name: node["pid"] for name, node in cluster.get_nodes().items() if node["role"] != "etcd"}
+    pids = {name: cluster.get_daemon_pid(name) for name in cluster.get_nodes() if not name.startswith("etcd")}
     ports = {name: list_listening_ports(pid) for name, pid in pids.items()}
     with contextlib.ExitStack() as stack:
         for name, pid in pids.items():

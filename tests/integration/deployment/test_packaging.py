@@ -33,7 +33,7 @@ def test_the_unpacked_package_drains_a_host(make_cluster, scratch_directory, tmp
 def test_systemd_accepts_the_units(installed_prefix, tmp_path):
     for path in installed_prefix.glob("lib/systemd/system/*"):
         (tmp_path / path.name).write_text(
-            path.read_text().replace("ExecStart=", f"ExecStart={installed_prefix}/bin/"))
+            re.sub("(ExecStart|ExecReload)=(?=handoff)", rf"\1={installed_prefix}/bin/", path.read_text()))
     units = [tmp_path / f"handoff-{role}.service" for role in ["controller", "storage", "rollout", "host"]]
     assert "handoff" not in run_program("systemd-analyze", "verify", *units).stderr
     # Any other mode would kill the patch commands and the QEMU guests in a restart.

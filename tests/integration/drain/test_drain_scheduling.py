@@ -60,7 +60,7 @@ class SentByteCounter:
 def test_the_bandwidth_limit_covers_all_traffic_of_the_source(make_cluster):
     cluster = start_cluster(make_cluster)
     create_dirty_vms(cluster, "host-0", 8, 4)
-    counter = SentByteCounter(cluster.get_nodes()["host-0"]["pid"])
+    counter = SentByteCounter(cluster.get_daemon_pid("host-0"))
     initial_bytes = counter.sample_total()
     drain = cluster.run_json("host", "drain", "host-0", "--bandwidth", "16MiB/s", "--pause-deadline", "10s",
                              "--no-wait")

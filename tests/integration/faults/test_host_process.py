@@ -259,7 +259,7 @@ def test_a_stalled_directory_blocks_no_disk_while_a_domain_gets_one_or_stops(mou
     guest.adopt()
     export = connect_to_export(cluster.attach_new_disk("data"))
     cluster.run_json("disk", "create", "added", "--size", "1M")
-    host_pid = cluster.get_nodes()["host-0"]["pid"]
+    host_pid = cluster.get_daemon_pid("host-0")
     with concurrent.futures.ThreadPoolExecutor() as executor:
         # The first disk makes the host remove a file, and start the supervisor.
         with file_system.stall_writes():

@@ -63,9 +63,12 @@ def test_destination_qemu_fails_in_each_phase(guest, signal_number):
 def test_destination_host_fails_in_each_phase(guest, signal_number):
     cluster = guest.cluster
     for phase in PHASES:
-        host_pid = cluster.get_nodes()["host-1"]["pid"]
+        host = cluster.get_nodes()["host-1"]
+        host_pid = host["pid"]
         migration_id = enter_phase(guest, phase, SHORT_HOLD)
         os.kill(host_pid, signal_number)
+        if signal_number == signal.SIGSTOP:
+            os.kill(host["daemon_pid"], signal_number)
         guest.wait_for_outcome(migration_id, "aborted")
         guest.wait_for_progress()
         if signal_number == signal.SIGSTOP:

@@ -141,7 +141,7 @@ def test_a_domain_that_returns_at_once_can_start_a_block_job(cluster, scratch_di
     backup_xml_path = scratch_directory / "backup.xml"
     backup_xml_path.write_text(f"""<domainbackup><disks><disk name='vda' type='file'><driver type='qcow2'/>
         <target file='{scratch_directory}/backup.qcow2'/></disk></disks></domainbackup>""")
-    host_pid = cluster.get_nodes()["host-0"]["pid"]
+    host_pid = cluster.get_daemon_pid("host-0")
     migration_id = guest.announce_migration()
     guest.run_migrate("--p2p", "--persistent", "--undefinesource")
     guest.wait_for_outcome(migration_id, "completed")
@@ -150,7 +150,7 @@ def test_a_domain_that_returns_at_once_can_start_a_block_job(cluster, scratch_di
     wait_until(lambda: guest.source.run_virsh("backup-begin", "linux", backup_xml_path,
                                               exit_code=None).returncode == 0, "the backup starts")
     guest.assert_runs_on_source()
-    assert cluster.get_nodes()["host-0"]["pid"] == host_pid
+    assert cluster.get_daemon_pid("host-0") == host_pid
     assert guest.get_vm()["restart_count"] == 0
 
 

@@ -43,6 +43,7 @@ def inject_fault(guest, links, fault, target):
     libvirtd = guest.source if side == "source" else guest.destination
     nodes = {"host": [libvirtd.host_name], "": ["storage-0", "storage-1"]}.get(program, [])
     pids = [guest.nodes[name]["pid"] for name in nodes]
+    pids += [guest.nodes[name]["daemon_pid"] for name in nodes if program == "host"]
     pids += libvirtd.list_qemu_pids() if program == "qemu" else []
     pids += [libvirtd.get_pid()] if program == "libvirtd" else []
 

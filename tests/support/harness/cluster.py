@@ -31,6 +31,7 @@ class Cluster(Cli):
         self.config_path = self.directory / "config.toml"
         self.state_path = self.directory / "cluster.state"
         self.history_directory = self.directory / "history"
+        self.expects_daemon_crashes = False
         super().__init__(self.config_path, program_directory)
 
     def start(self, *arguments, **run_options):
@@ -70,18 +71,44 @@ class Cluster(Cli):
         return wait_until(list_leaders, f"role {role} has a leader")[0]
 
     def signal_nodes(self, signal_number, *names):
-        """Returns the PIDs. After SIGSTOP, it waits until every thread has stopped."""
+        """Returns the PIDs. After SIGSTOP, it waits until every thread has stopped.
+
+        SIGSTOP also goes to a host's daemon, which would follow its launcher only after a delay.
+        """
         nodes = self.get_nodes()
         pids = {nodes[name]["pid"] for name in names}
         for pid in pids:
             os.kill(pid, signal_number)
         if signal_number == signal.SIGSTOP:
-            wait_until(lambda: all(map(is_process_stopped, pids)), f"{names} have stopped")
+            daemon_pids = {nodes[name].get("daemon_pid") for name in names} - {None}
+            for pid in daemon_pids:
+                os.kill(pid, signal_number)
+            wait_until(lambda: all(map(is_process_stopped, pids | daemon_pids)), f"{names} have stopped")
         return pids
 
     def kill_nodes(self, *names, signal_number=signal.SIGKILL):
-        pids = self.signal_nodes(signal_number, *names)
+        pids = {node.get("daemon_pid") for name, node in self.get_nodes().items() if name in names}
+        pids |= self.signal_nodes(signal_number, *names)
         wait_until(lambda: not pids & self.list_pids(), f"{names} have exited")
+
+    def get_daemon_pid(self, name):
+        """Returns the PID of the process that does a node's work, which for a host is not its launcher."""
+        node = self.get_nodes()[name]
+        return node.get("daemon_pid") or node["pid"]
+
+    def crash_daemon(self, host, signal_number=signal.SIGKILL):
+        """Signals a host's daemon, and waits until the controller has heard from the next one."""
+        self.expects_daemon_crashes = True
+        incarnation = self.run_json("host", "show", host)["incarnation"]
+        os.kill(self.get_daemon_pid(host), signal_number)
+        wait_until(lambda: self.run_json("host", "show", host)["incarnation"] != incarnation,
+                   f"{host} has a new daemon")
+
+    def assert_no_unexpected_crash(self):
+        """The launcher would hide a failed check in a host's daemon from most tests."""
+        for path in [] if self.expects_daemon_crashes else self.directory.glob("logs/host-*.log"):
+            log = path.read_text(errors="replace")
+            assert not re.findall(r'restarting the daemon: cause="the daemon .*', log), path
 
     def wipe_node(self, name):
         """Kills a node, deletes its data directory, and starts every node that is down."""

@@ -36,6 +36,13 @@ Result<> Injection::apply_to_node(const cluster::Node& node) {
   if (fault_.kind == FaultKind::kFreeze) {
     return get_cluster().signal_node(node.name, SIGSTOP);
   }
+  if (fault_.kind == FaultKind::kDaemonCrash) {
+    if (!node.daemon_pid) {
+      return make_error(ErrorCode::kFailedPrecondition, "{} has no running daemon", node.name);
+    }
+    ASSIGN_OR_RETURN(const auto daemon, uring::ProcessHandle::open(*node.daemon_pid));
+    return daemon.send_signal(SIGKILL);
+  }
   if (fault_.kind == FaultKind::kClockStep) {
     return context_.testbed.get_wall_clocks().step_clock(node, fault_.clock_offset);
   }
@@ -95,13 +102,15 @@ Result<> Injection::kill_nodes(const NodeNames& names) {
     if (!node.pid) {
       return make_error(ErrorCode::kFailedPrecondition, "{} is already down", name);
     }
-    node_pids.insert(*node.pid);
+    node_pids.insert({*node.pid, node.daemon_pid.value_or(*node.pid)});
   }
   for (const ProcessEntry& entry : list_processes()) {
     if (node_pids.contains(entry.pid) ||
         (fault_.kind == FaultKind::kPowerLoss && node_pids.contains(entry.parent_pid))) {
       ASSIGN_OR_RETURN(auto process, uring::ProcessHandle::open(entry.pid));
-      processes.push_back(std::move(process));
+      // A launcher goes first, because it would replace its daemon.
+      processes.insert(node_pids.contains(entry.parent_pid) ? processes.end() : processes.begin(),
+                       std::move(process));
     }
   }
   for (const uring::ProcessHandle& process : processes) {

@@ -103,6 +103,12 @@ Result<> restart_crashed_nodes(RunContext& context) {
     if (!node.pid) {
       context.record.lock()->add_errors(fmt::format("{} exited by itself; --dir keeps its log", node.name));
       RETURN_IF_ERROR(context.testbed.start_nodes({node.name}));
+    } else if (node.role == cluster::NodeRole::kHost && context.scenario.faults.empty()) {
+      const auto host = context.client.call(client::kGetHost, client::make_name_request(node.name));
+      if (host && host->crash_count() > 0) {
+        context.record.lock()->add_errors(
+            fmt::format("{} crashed by itself: {}", node.name, host->last_crash()));
+      }
     }
   }
   return {};
@@ -122,11 +128,14 @@ Result<> find_unresponsive_vms(RunContext& context) {
     }
     return result;
   }));
-  if (const auto record = context.record.lock(); record->vm_restart_count() > 0 &&
-                                                 context.scenario.faults.empty() &&
-                                                 context.scenario.external_fault_duration == 0s) {
-    record->add_errors(fmt::format("VMs were restarted although the scenario has no fault: restart_count={}",
-                                   record->vm_restart_count()));
+  if (const auto record = context.record.lock();
+      record->vm_restart_count() > 0 &&
+      std::ranges::all_of(context.scenario.faults,
+                          [](const Fault& fault) { return fault.kind == FaultKind::kDaemonCrash; }) &&
+      context.scenario.external_fault_duration == 0s) {
+    record->add_errors(fmt::format(
+        "VMs were restarted although the scenario has no fault that ends a guest: restart_count={}",
+        record->vm_restart_count()));
   }
   return {};
 }

@@ -130,7 +130,7 @@ Result<> Sampler::sample_processes() {
   std::map<pid_t, std::string> node_roles;
   for (const cluster::Node& node : nodes) {
     if (node.pid) {
-      node_roles[*node.pid] = get_role_name(node.role);
+      node_roles[*node.pid] = node_roles[node.daemon_pid.value_or(*node.pid)] = get_role_name(node.role);
     }
   }
   const Duration interval = TimePoint::clock::now() - process_sample_time_;

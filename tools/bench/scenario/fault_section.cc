@@ -137,6 +137,12 @@ Fault parse_fault(const config::Table& table, Scenario& scenario) {
     return fault;
   }
   fault.targets = parse_selectors(table, "target", config::kRequired, scenario.fleet);
+  if (fault.kind == FaultKind::kDaemonCrash) {
+    if (!have_role(fault.targets, NodeRole::kHost)) {
+      table.reject_key("target", "only a host has a daemon that is restarted without its machine");
+    }
+    return fault;
+  }
   fault.should_restart = !fault.kills_targets() || table.get_bool("restart", true);
   if (fault.should_restart) {
     fault.duration = table.get_duration("duration", 5s, kDurationRange);

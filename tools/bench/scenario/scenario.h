@@ -103,7 +103,8 @@ enum class FaultKind {
   kSlow,
   kDelayedDelivery,
   kClockStep,
-  kCancel
+  kCancel,
+  kDaemonCrash
 };
 enum class Direction { kBoth, kOutbound, kInbound };
 
@@ -180,7 +181,7 @@ struct Scenario {
   bool uses_proxies() const;
 };
 
-inline constexpr std::array<std::pair<std::string_view, FaultKind>, 9> kFaultKinds{{
+inline constexpr std::array<std::pair<std::string_view, FaultKind>, 10> kFaultKinds{{
     {"kill", FaultKind::kKill},
     {"freeze", FaultKind::kFreeze},
     {"power_loss", FaultKind::kPowerLoss},
@@ -190,6 +191,7 @@ inline constexpr std::array<std::pair<std::string_view, FaultKind>, 9> kFaultKin
     {"delayed_delivery", FaultKind::kDelayedDelivery},
     {"clock_step", FaultKind::kClockStep},
     {"cancel", FaultKind::kCancel},
+    {"daemon_crash", FaultKind::kDaemonCrash},
 }};
 
 constexpr std::string_view get_fault_name(FaultKind kind) {

@@ -9,7 +9,7 @@
 namespace handoff::qemu {
 
 // A QEMU process and its directory. Unless it is detached, the process gets SIGKILL when this object is
-// destroyed and when handoff-host crashes.
+// destroyed and when the launcher of handoff-host ends.
 class Process {
  public:
   explicit Process(InstanceDirectory directory) : directory_(std::move(directory)) {}

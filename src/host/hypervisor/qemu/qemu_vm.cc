@@ -48,20 +48,43 @@ Task<Result<>> QemuVm::initialize_new() {
 void QemuVm::initialize_adopted(const DetachedState& state) {
   load_detached_state(state);
   adoption_time_ = get_time();
+  adoption_ = {.is_sending_externally = state.is_sending_externally()};
+  needs_cont_ = state.is_incoming();
   abort_.spawn([this]() -> Task<> {
-    if (config_.spec.qemu().uses_libvirt()) {
-      // QEMU may have the gate's block node from an earlier migration.
-      std::ignore = co_await listen_on_gate();
+    // QEMU may have the gate's block node from an earlier migration, whose outcome may be open.
+    if (config_.spec.qemu().uses_libvirt() && co_await listen_on_gate() && !adoption_->may_run.is_ready()) {
+      gate_->hold_requests();
     }
     std::ignore = co_await open_session(kNoCommandTimeout);
+    co_await adoption_->may_run.wait();
+    co_await recover_run_state();
+    adoption_.reset();
     std::ignore = co_await condition_.refresh_panic_state();
-    // The previous handoff-host may have stopped before QEMU answered its abort.
-    std::ignore = co_await wait_for_migration_end(/*is_external=*/false);
-    if (is_resumable((co_await query_status("query-status")).value_or(""))) {
-      request_failed_.set_value(true);
-    }
     tasks_.spawn(watch_guest());
   });
+}
+
+void QemuVm::continue_after_adoption() {
+  if (adoption_) {
+    adoption_->may_run.set_value(true);
+  }
+  if (gate_) {
+    gate_->open();
+  }
+}
+
+// The previous daemon may have ended at any step of a handoff.
+Task<> QemuVm::recover_run_state() {
+  const bool has_migrated = !(co_await query_status("query-migrate")).value_or("").empty();
+  std::ignore = co_await wait_for_migration_end(adoption_->is_sending_externally);
+  std::ignore = co_await ensure_guest_runs(/*should_keep_pause=*/!needs_cont_);
+  std::ignore = co_await restore_pause();
+  if (std::exchange(needs_cont_, false)) {
+    notify_state_observer();
+  }
+  if (has_migrated) {
+    std::ignore = co_await announce_addresses();
+  }
 }
 
 void QemuVm::initialize_powered_off(const DetachedState& state) {
@@ -176,7 +199,14 @@ Result<std::string> QemuVm::detach() {
   is_detached_ = true;
   abort_.cancel_all();
   tasks_.cancel_all();
+  return make_detached_state().SerializeAsString();
+}
+
+DetachedState QemuVm::make_detached_state() const {
   DetachedState state;
+  state.set_is_incoming(needs_cont_);
+  state.set_is_sending_externally(is_migrating_externally() ||
+                                  (adoption_ && adoption_->is_sending_externally));
   state.set_instance_directory(process_->get_directory().path);
   *state.mutable_guest() = save_guest_state();
   for (const std::string& name : guest_network_.list_bridge_names()) {
@@ -185,7 +215,11 @@ Result<std::string> QemuVm::detach() {
   if (const std::optional<uint64_t> offset = console_.get_log_offset()) {
     state.set_console_log_offset(*offset);
   }
-  return state.SerializeAsString();
+  // The next daemon would not turn these write caches off.
+  if (!pending_write_through_disks_.empty()) {
+    state.mutable_guest()->set_has_write_through_exports(true);
+  }
+  return state;
 }
 
 std::optional<uint64_t> QemuVm::get_max_detached_state_size() const {

@@ -52,12 +52,15 @@ class QemuVm : public hypervisor::VirtualMachine {
   uint64_t get_console_id() const override { return console_.get_id(); }
   Result<std::string> detach() override;
   std::optional<uint64_t> get_max_detached_state_size() const override;
+  std::string save_state() const override { return make_detached_state().SerializeAsString(); }
+  void continue_after_adoption() override;
   std::optional<Task<>> delay_destruction() override;
 
  protected:
+  virtual DetachedState make_detached_state() const;
   virtual void handle_job_event() {}
   hypervisor::VmConfig& get_config() { return config_; }
-  Process& get_process() { return *process_; }
+  Process& get_process() const { return *process_; }
   QmpClient& get_monitor() { return monitor_; }
   GuestNetwork& get_guest_network() { return guest_network_; }
   // See QueueProbe::set_disk_indexes.
@@ -80,6 +83,7 @@ class QemuVm : public hypervisor::VirtualMachine {
   GuestState save_guest_state() const;
   void load_guest_state(const GuestState& state);
   void load_detached_state(const DetachedState& state);
+  Task<> recover_run_state();
   Task<> watch_process();
   Task<> watch_guest();
   void handle_power_off();
@@ -104,6 +108,7 @@ class QemuVm : public hypervisor::VirtualMachine {
   Task<Result<>> abort_migration(AbortOptions options);
   Task<Result<>> wait_for_migration_end(bool is_external);
   Task<> wait_for_cleanup();
+  Task<Result<>> announce_addresses();
 
   // In qemu_vm_libvirt.cc.
   Task<Result<>> listen_on_gate();
@@ -137,6 +142,15 @@ class QemuVm : public hypervisor::VirtualMachine {
   std::pair<uint64_t, uint64_t> version_;
   // Set on a destination until resume.
   bool is_incoming_ = false;
+  // From initialize_adopted until recover_run_state has ended.
+  struct Adoption {
+    bool is_sending_externally = false;
+    // Set by continue_after_adoption.
+    Future<bool> may_run;
+  };
+  std::optional<Adoption> adoption_;
+  // Set on a destination until the guest has been told to run.
+  bool needs_cont_ = false;
   // Set from the start of the memory copy until the end of the handoff.
   bool is_paused_by_client_ = false;
   Future<bool> memory_loaded_;

@@ -10,6 +10,7 @@ namespace handoff::qemu {
 
 Task<Result<>> QemuVm::initialize_incoming() {
   is_incoming_ = true;
+  needs_cont_ = true;
   CO_RETURN_IF_ERROR(co_await initialize_process());
   co_await response_probe_.find_network_devices();
   if (config_.external_start) {
@@ -83,8 +84,8 @@ Task<Result<>> QemuVm::check_loaded_guest(const GuestState& state) {
 }
 
 Task<> QemuVm::restore_write_caches() {
-  const Result<> restored =
-      co_await disable_write_caches(monitor_, std::exchange(pending_write_through_disks_, {}));
+  const Result<> restored = co_await disable_write_caches(monitor_, pending_write_through_disks_);
+  pending_write_through_disks_.clear();
   if (!restored && !std::exchange(has_write_through_exports_, true)) {
     log_warning("all disks write through until the next boot: vm={} cause={:?}", config_.spec.name(),
                 restored.error().message);
@@ -110,6 +111,7 @@ Task<Result<>> QemuVm::check_responsive() {
 Task<Result<>> QemuVm::resume_incoming() {
   CO_RETURN_IF_ERROR(co_await (config_.external_start ? resume_external_incoming() : run_command("cont")));
   CO_RETURN_IF_ERROR(co_await restore_pause());
+  needs_cont_ = false;
   response_probe_.start();
   tasks_.spawn(watch_guest());
   co_return {};

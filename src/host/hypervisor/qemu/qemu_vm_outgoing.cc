@@ -87,6 +87,7 @@ Task<Result<>> QemuVm::precopy_memory(hypervisor::PrecopyOptions options) {
   transfer_ = std::make_unique<MemoryTransfer>(
       monitor_, meter_, std::move(listener), std::move(options),
       needs_single_pass(config_.spec.qemu().machine(), version_.first), version_.first);
+  notify_state_observer();
   co_return {};
 }
 
@@ -94,6 +95,7 @@ Task<Result<std::string>> QemuVm::stop_for_switchover(Future<TimePoint> stop_tim
   if (config_.spec.qemu().has_domain()) {
     CO_ASSIGN_OR_RETURN(const Json status, co_await monitor_.execute_command("query-status"));
     is_paused_by_client_ = get_string(status, "/status") == "paused";
+    notify_state_observer();
   }
   const auto fail_on_resume = [this]() -> Task<Result<std::string>> {
     co_await gate_->wait_for_request();
@@ -225,11 +227,15 @@ Task<Result<>> QemuVm::abort_migration(AbortOptions options) {
   CO_RETURN_IF_ERROR(ended);
   CO_RETURN_IF_ERROR(co_await ensure_guest_runs(options.should_keep_pause));
   CO_RETURN_IF_ERROR(co_await restore_pause());
-  // The destination announces the guest's MAC addresses when it has loaded the state, before any commit.
-  const Json announcement{{"initial", 50}, {"max", 550}, {"rounds", 5}, {"step", 100}};
-  CO_RETURN_IF_ERROR(co_await run_command("announce-self", announcement, kNoCommandTimeout));
+  CO_RETURN_IF_ERROR(co_await announce_addresses());
   // An interrupted request may have stopped the guest since.
   co_return co_await ensure_guest_runs(options.should_keep_pause);
+}
+
+// The destination announces the guest's MAC addresses when it has loaded the state, before any commit.
+Task<Result<>> QemuVm::announce_addresses() {
+  const Json announcement{{"initial", 50}, {"max", 550}, {"rounds", 5}, {"step", 100}};
+  return run_command("announce-self", announcement, kNoCommandTimeout);
 }
 
 Task<Result<>> QemuVm::wait_for_migration_end(bool is_external) {

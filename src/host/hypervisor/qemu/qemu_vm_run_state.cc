@@ -91,7 +91,10 @@ Task<> QemuVm::interrupt_blocking_requests(Duration min_delay) {
 // Only the run state shows why the guest has stopped: QEMU 10 drops most BLOCK_IO_ERROR events.
 Task<> QemuVm::retry_failed_requests() {
   // During the memory copy and the pause, only resume may start the guest.
-  const auto may_start_guest = [this] { return !(transfer_ && transfer_->has_started()) && !is_incoming_; };
+  const auto may_start_guest = [this] {
+    return !(transfer_ && transfer_->has_started()) && !is_incoming_ &&
+           (!adoption_ || adoption_->may_run.is_ready());
+  };
   while (true) {
     co_await request_failed_.wait();
     if (!std::exchange(has_interrupted_requests_, false)) {

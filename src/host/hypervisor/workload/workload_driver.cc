@@ -1,5 +1,7 @@
 #include "host/hypervisor/workload/workload_driver.h"
 
+#include <charconv>
+
 #include "base/common/log.h"
 #include "base/common/sizes.h"
 #include "base/io/link_wait.h"
@@ -38,10 +40,6 @@ wire::CreateGuestRequest make_create_request(const VmConfig& config) {
   return request;
 }
 
-Failure make_detach_error() {
-  return make_error(ErrorCode::kFailedPrecondition, "a stand-in guest cannot outlive its host process");
-}
-
 class WorkloadVm final : public VirtualMachine {
  public:
   // The first three arguments belong to the driver. `spec` is resolved.
@@ -63,8 +61,12 @@ class WorkloadVm final : public VirtualMachine {
 
   Task<Result<>> create_guest(wire::CreateGuestRequest request) {
     CO_RETURN_IF_ERROR(co_await client_.call(wire::kCreateGuest, std::move(request), kCallTimeout));
-    exit_watcher_.spawn([this]() -> Task<> { exit_.set_value({.reason = co_await receive_exit_reason()}); });
+    watch_exit();
     co_return {};
+  }
+
+  void watch_exit() {
+    tasks_.spawn([this]() -> Task<> { exit_.set_value({.reason = co_await receive_exit_reason()}); });
   }
 
   Task<Result<>> precopy_memory(hypervisor::PrecopyOptions options) override {
@@ -177,7 +179,16 @@ class WorkloadVm final : public VirtualMachine {
     co_return response.text();
   }
 
-  Result<std::string> detach() override { return make_detach_error(); }
+  Result<std::string> detach() override {
+    return make_error(ErrorCode::kFailedPrecondition, "a stand-in guest cannot outlive handoff-host");
+  }
+
+  std::string save_state() const override { return std::to_string(guest_id_); }
+
+  // If the guest has exited, watch_exit reports that.
+  void continue_after_adoption() override {
+    tasks_.spawn([this]() -> Task<> { std::ignore = co_await call_guest(wire::kResumeGuest, kCallTimeout); });
+  }
 
  private:
   Task<Result<wire::GuestResponse>> call_guest(const wire::GuestMethod& method, Duration timeout,
@@ -267,7 +278,7 @@ class WorkloadVm final : public VirtualMachine {
   std::optional<hypervisor::PrecopyOptions> precopy_options_;
   std::optional<hypervisor::MemoryConvergence> convergence_;
   const Future<VmExit> exit_;
-  TaskScope exit_watcher_;
+  TaskScope tasks_;
 };
 
 class WorkloadDriver final : public hypervisor::Hypervisor {
@@ -287,9 +298,18 @@ class WorkloadDriver final : public hypervisor::Hypervisor {
     return create_vm(make_create_request(config));
   }
 
-  Task<Result<std::unique_ptr<VirtualMachine>>> adopt_vm(VmConfig /*config*/,
-                                                         std::string /*detached_state*/) override {
-    co_return make_detach_error();
+  Task<Result<std::unique_ptr<VirtualMachine>>> adopt_vm(VmConfig config,
+                                                         std::string detached_state) override {
+    uint64_t guest_id = 0;
+    if (std::from_chars(detached_state.data(), std::to_address(detached_state.end()), guest_id).ec !=
+        std::errc()) {
+      co_return make_error(ErrorCode::kNotFound, "vm {} has no stand-in guest", config.spec.name());
+    }
+    CO_ASSIGN_OR_RETURN(wire::WorkloadSpec spec, resolve_spec(config.spec.workload()));
+    auto vm = std::make_unique<WorkloadVm>(runtime_.get_network(), client_, cleanup_tasks_, guest_id,
+                                           std::move(spec));
+    vm->watch_exit();
+    co_return std::move(vm);
   }
 
  private:

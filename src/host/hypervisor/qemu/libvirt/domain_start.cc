@@ -163,6 +163,7 @@ Task<Result<std::unique_ptr<DomainVm>>> boot_domain(const DriverContext& context
         vm, co_await connect_to_domain(context, std::move(config), directory, context.create_client()));
     CO_RETURN_IF_ERROR(co_await vm->initialize_disks());
     vm->initialize_adopted({});
+    vm->continue_after_adoption();
   } else {
     CO_ASSIGN_OR_RETURN(std::string xml, co_await call_libvirt(*client, restore_definition, domain,
                                                                is_last_host, !config.disks.empty()));
@@ -226,6 +227,9 @@ Task<Result<std::unique_ptr<DomainVm>>> reattach_domain(const DriverContext& con
       auto vm, co_await connect_to_domain(context, std::move(config), directory, context.create_client()));
   CO_RETURN_IF_ERROR(vm->initialize_disks_now());
   vm->initialize_adopted(state);
+  if (state.needs_definition()) {
+    vm->request_definition();
+  }
   vm->start_tracking(state.is_paused_for_restart());
   co_return vm;
 }

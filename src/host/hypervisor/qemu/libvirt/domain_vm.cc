@@ -277,7 +277,9 @@ Task<Result<>> DomainVm::set_disks(std::vector<DiskAttachment> disks) {
         connection, co_await supervisor::connect_to_supervisor({context_.options.supervisor_socket_path}));
   }
   get_config().disks = std::move(disks);
-  co_return update_supervision();
+  CO_RETURN_IF_ERROR(update_supervision());
+  notify_state_observer();
+  co_return {};
 }
 
 Result<> DomainVm::initialize_disks_now() {
@@ -371,6 +373,7 @@ Task<Result<>> DomainVm::pause_for_reconnection(Duration timeout) {
   }
   if (get_string(status, "/status") == "running") {
     is_paused_for_reconnection_ = true;
+    notify_state_observer();
     CO_RETURN_IF_ERROR(co_await get_monitor().execute_command("stop", Json::object(), timeout));
   }
   co_return {};
@@ -390,6 +393,7 @@ Task<Result<>> DomainVm::reconnect_and_continue() {
     const Result<Json> continuation =
         co_await get_monitor().execute_command("cont", Json::object(), kNoCommandTimeout);
     is_paused_for_reconnection_ = false;
+    notify_state_observer();
     CO_RETURN_IF_ERROR(continuation);
   }
   co_return reconnection;
@@ -429,16 +433,26 @@ std::optional<Task<>> DomainVm::delay_destruction() {
 }
 
 Result<std::string> DomainVm::detach() {
-  ASSIGN_OR_RETURN(const std::string serialized_state, QemuVm::detach());
+  ASSIGN_OR_RETURN(std::string state, QemuVm::detach());
   is_detached_ = true;
   tracking_.cancel_all();
-  DetachedState addition;
-  addition.set_is_paused_for_restart(is_paused_for_reconnection_);
+  return state;
+}
+
+// A guest that has not been paused for it would see its requests fail, and may then damage its data.
+std::string DomainVm::save_state() const {
+  return can_retry_requests() || is_detach_prepared_ || is_paused_for_reconnection_ ? QemuVm::save_state()
+                                                                                    : "";
+}
+
+DetachedState DomainVm::make_detached_state() const {
+  DetachedState state = QemuVm::make_detached_state();
+  state.set_is_paused_for_restart(is_paused_for_reconnection_);
+  state.set_needs_definition(needs_definition_);
   if (is_supervised_) {
-    *addition.mutable_supervised_process() = get_process().make_record();
+    *state.mutable_supervised_process() = get_process().make_record();
   }
-  // Concatenation merges two messages.
-  return serialized_state + addition.SerializeAsString();
+  return state;
 }
 
 }  // namespace handoff::qemu

@@ -67,8 +67,10 @@ class DomainVm final : public QemuVm {
   Task<> wait_until_detachable() override;
   Task<> prepare_detach() override;
   Result<std::string> detach() override;
+  std::string save_state() const override;
 
  private:
+  DetachedState make_detached_state() const override;
   Result<> update_supervision();
   Task<Result<>> refresh_state();
   Task<> refresh_network(wire::QemuSpec& reported);

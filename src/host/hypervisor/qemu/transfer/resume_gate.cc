@@ -96,11 +96,15 @@ Task<Result<>> ResumeGate::close(QmpClient& monitor) {
   if (!has_block_node_) {
     CO_RETURN_IF_ERROR(co_await add_block_node(monitor));
   }
+  hold_requests();
+  co_return {};
+}
+
+void ResumeGate::hold_requests() {
   image_->hold_requests();
   if (!is_guard_enabled("resume_gate")) {
     open();
   }
-  co_return {};
 }
 
 void ResumeGate::open() { image_->answer_requests(UINT64_MAX); }

@@ -19,6 +19,8 @@ class ResumeGate {
 
   // The first call gives QEMU its block node.
   Task<Result<>> close(QmpClient& monitor);
+  // Like close, for the block node that QEMU may have from an earlier daemon.
+  void hold_requests();
   void open();
 
   // Whether QEMU has tried to run the guest since the gate was closed.

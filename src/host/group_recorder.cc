@@ -1,0 +1,69 @@
+#include "host/group_recorder.h"
+
+namespace handoff::host {
+
+using namespace group_state;  // NOLINT(google-build-using-namespace)
+
+void GroupRecorder::update_record() const {
+  // A stop detaches the VM, and the last record remains right until the group has been flushed.
+  if (store_ == nullptr ||
+      (life_cycle_.is_in<Closing>() && life_cycle_.get_end_request() == EndRequest::kSuspend)) {
+    return;
+  }
+  const std::optional<SuspendedGroup> record = make_record();
+  if (!record) {
+    return erase_record();
+  }
+  if (const Result<> saved = store_->save_record(group_id_, record->SerializeAsString()); !saved) {
+    log_warning("the group would not survive a crash of the daemon: group_id={} error={}", group_id_,
+                saved.error().message);
+  }
+}
+
+void GroupRecorder::erase_record() const {
+  if (store_ != nullptr) {
+    store_->erase_record(group_id_);
+  }
+}
+
+std::optional<SuspendedGroup> GroupRecorder::make_record() const {
+  SuspendedGroup record;
+  const bool is_closing = life_cycle_.get_end_request() == EndRequest::kClose || life_cycle_.is_in<Closing>();
+  if (const auto* reopening = life_cycle_.find_state<Reopening>()) {
+    record = reopening->suspended;
+    *record.mutable_definition()->mutable_layout() = attachment_.get_ownership().get_layout();
+    record.set_is_closing(record.is_closing() || is_closing);
+    return record;
+  }
+  *record.mutable_definition() = attachment_.get_definition();
+  record.set_attachment_id(attachment_.get_id());
+  const auto* receiving = life_cycle_.find_state<Receiving>();
+  const bool is_resuming = receiving != nullptr && receiving->migration->is_resuming();
+  if (!is_resuming && !life_cycle_.has_served()) {
+    const bool has_incoming_clients =
+        life_cycle_.is_in<Incoming>() || (receiving != nullptr && receiving->has_incoming_clients);
+    record.mutable_definition()->set_mode(wire::OPEN_MODE_INCOMING);
+    return has_incoming_clients && !is_closing ? std::optional(record) : std::nullopt;
+  }
+  record.set_is_live(true);
+  record.set_is_closing(is_closing);
+  record.set_epoch(attachment_.get_ownership().get_epoch());
+  if (const hypervisor::VirtualMachine* vm = attachment_.get_vm()) {
+    record.set_detached_vm_state(vm->save_state());
+    // An incoming copy has no deadline yet, and may get one before the next record.
+    if (!is_resuming) {
+      record.set_run_deadline_ns(
+          attachment_.get_run_lease().get_deadline()->get_time().time_since_epoch().count());
+    }
+  }
+  if (const migration::OutgoingMigration* outgoing = life_cycle_.get_outgoing()) {
+    wire::StartMigrationRequest& request = *record.mutable_outgoing();
+    request.set_migration_id(outgoing->get_id());
+    request.mutable_layout()->set_group_id(group_id_);
+    request.set_destination_host(outgoing->get_request().destination_host());
+    request.set_destination_address(outgoing->get_request().destination_address());
+  }
+  return record;
+}
+
+}  // namespace handoff::host

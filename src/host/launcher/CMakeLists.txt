@@ -1,0 +1,1 @@
+handoff_add_library(handoff_launcher handoff_daemon)

@@ -1,0 +1,99 @@
+#include "host/launcher/launcher_client.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <csignal>
+#include <cstdlib>
+
+#include "base/uring/system_call.h"
+
+namespace handoff::launcher {
+namespace {
+
+constexpr Duration kLauncherCheckInterval = 50ms;
+
+// `stat_file` stays open, so that the check needs no free descriptor.
+bool is_process_stopped(const uring::Descriptor& stat_file) {
+  std::array<char, 64> buffer{};
+  const std::string_view text(buffer.data(),
+                              std::max<ssize_t>(pread(stat_file.get(), buffer.data(), buffer.size(), 0), 0));
+  const size_t name_end = text.rfind(')');
+  return name_end != std::string_view::npos && text.substr(name_end).starts_with(") T");
+}
+
+}  // namespace
+
+bool LauncherClient::has_launcher() { return std::getenv(kDescriptorsVariable) != nullptr; }
+
+Result<> LauncherClient::connect() {
+  ASSIGN_OR_RETURN(uring::NamedDescriptors descriptors, parse_descriptors(std::getenv(kDescriptorsVariable)));
+  unsetenv(kDescriptorsVariable);
+  // A tool that signals by name reaches both processes.
+  std::signal(SIGUSR2, SIG_IGN);
+  const auto connection = descriptors.extract(kConnectionName);
+  const auto memory = descriptors.extract(kSharedStateName);
+  if (!connection || !memory) {
+    return make_error(ErrorCode::kInvalidArgument, "{} lacks the launcher's descriptors",
+                      kDescriptorsVariable);
+  }
+  connection_ = connection.mapped();
+  ASSIGN_OR_RETURN(state_, map_shared_state(*memory.mapped()));
+  if (state_->format_version != SharedState::kFormatVersion) {
+    return make_error(ErrorCode::kFailedPrecondition, "the launcher has format_version={}, not {}",
+                      state_->format_version, SharedState::kFormatVersion);
+  }
+  const std::string path = fmt::format("/proc/{}/stat", getppid());
+  launcher_stat_ = std::make_shared<uring::Descriptor>(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  RETURN_IF_ERROR(uring::check_system_call(launcher_stat_->get(), "open", path));
+  uring::DescriptorStore::get_instance().connect(connection_, std::move(descriptors));
+  return {};
+}
+
+Result<> LauncherClient::check_lock(const std::string& data_directory) const {
+  if (!uring::DescriptorStore::get_instance().list_unclaimed("").contains(make_lock_name(data_directory))) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "a reload cannot change the data directory to {}; restore the previous value",
+                      data_directory);
+  }
+  return {};
+}
+
+std::jthread LauncherClient::start_monitoring(std::vector<Runtime*> runtimes, Duration hang_timeout,
+                                              std::shared_ptr<Future<Command>> command) const {
+  const auto send_heartbeat = [](Heartbeat& heartbeat) {
+    heartbeat.thread_id = gettid();
+    ++heartbeat.count;
+  };
+  state_->hang_timeout_ns = hang_timeout.count();
+  // An event loop that hangs before its first heartbeat is monitored too.
+  for (size_t index = 0; index < runtimes.size(); ++index) {
+    state_->heartbeats.at(index).thread_id = getpid();
+  }
+  state_->is_serving = true;
+  return std::jthread([=, this](const std::stop_token& stop) {
+    for (TimePoint heartbeat_time; !stop.stop_requested();) {
+      if (const TimePoint now = TimePoint::clock::now(); now >= heartbeat_time) {
+        heartbeat_time = now + kHeartbeatInterval;
+        for (size_t index = 0; index < runtimes.size(); ++index) {
+          runtimes[index]->post(std::bind_front(send_heartbeat, std::ref(state_->heartbeats[index])));
+        }
+      }
+      pollfd request{.fd = connection_->get(), .events = POLLIN};
+      poll(&request, 1, kLauncherCheckInterval / 1ms);
+      if (Command received{}; recv(connection_->get(), &received, sizeof(received), MSG_DONTWAIT) > 0) {
+        runtimes[0]->post([command, received] { command->set_value(received); });
+      }
+      // SIGSTOP cannot be caught and forwarded, and must still freeze the host.
+      if (is_process_stopped(*launcher_stat_)) {
+        state_->needs_sigcont = true;
+        raise(SIGSTOP);
+        state_->needs_sigcont = false;
+      }
+    }
+    state_->hang_timeout_ns = 0;
+  });
+}
+
+}  // namespace handoff::launcher

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <thread>
+#include <vector>
+
+#include "base/io/runtime.h"
+#include "base/io/sync.h"
+#include "host/launcher/shared_state.h"
+
+namespace handoff::launcher {
+
+// The daemon's side of its launcher.
+class LauncherClient {
+ public:
+  static bool has_launcher();
+  // Also connects the process's DescriptorStore. Precondition: has_launcher(), and the process has one
+  // thread.
+  Result<> connect();
+  // Fails unless the launcher has locked data_directory.
+  Result<> check_lock(const std::string& data_directory) const;
+
+  // Whether an earlier daemon of the launcher has served, and may have left guests.
+  bool is_successor() const { return state_->start_count > 0; }
+  uint64_t get_crash_count() const { return state_->crash_count; }
+  // Empty unless the previous daemon has crashed.
+  std::string get_crash_cause() const { return state_->crash_cause.data(); }
+  TimePoint get_previous_exit_time() const { return TimePoint(Duration(state_->exit_time_ns)); }
+
+  // Tells the launcher that the daemon serves. While the returned thread exists, it sends the heartbeats of
+  // `runtimes`, and sets `command` on shard 0.
+  [[nodiscard]] std::jthread start_monitoring(std::vector<Runtime*> runtimes, Duration hang_timeout,
+                                              std::shared_ptr<Future<Command>> command) const;
+
+ private:
+  uring::SharedDescriptor connection_;
+  uring::SharedDescriptor launcher_stat_;
+  SharedState* state_ = nullptr;
+};
+
+}  // namespace handoff::launcher

@@ -1,0 +1,1 @@
+handoff_add_test(launcher_test handoff_host handoff_launcher handoff_simulator)
