@@ -42,6 +42,13 @@ std::shared_ptr<StagedPayload> PayloadForwarder::start_transfer(const WindowReco
                                              get_time());
   }
   std::swap(participants.front(), participants[window_.get_last_sequence() % participants.size()]);
+  // Through a replica in another zone, the payload would cross zones three times instead of twice.
+  const std::string& zone = replicas_.get_context().zone;
+  const auto is_local = [&](const auto& replica) { return replica->server.zone() == zone; };
+  if (const auto local = std::ranges::find_if(participants, is_local);
+      !zone.empty() && local != participants.end()) {
+    std::swap(participants.front(), *local);
+  }
   auto staged = std::make_shared<StagedPayload>(compute_sha256(record.payload));
   const auto transfer =
       transfers_.insert(transfers_.end(), {std::move(participants), staged, size, record.payload, channel});

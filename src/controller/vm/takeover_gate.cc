@@ -7,8 +7,6 @@
 namespace handoff::controller {
 namespace {
 
-// Fewer hosts are no evidence of a network outage, although they can be most of a small cluster.
-constexpr size_t kMinMajorityOutageHostCount = 3;
 constexpr Duration kFailedProbeLifetime = 5s;
 // All VMs of a large outage share one pass over the hosts.
 constexpr Duration kOutageCacheDuration = 250ms;
@@ -24,6 +22,17 @@ Result<> check_lease_has_ended(const std::string& host_name, TimePoint end_time)
 
 Result<> check_run_lease(const Group& group, const std::string& host_name, TimePoint end_time) {
   return group.record.has_vm() ? check_lease_has_ended(host_name, end_time) : Result<>();
+}
+
+// A zone may have only one host in service.
+bool has_vanished_with_server_of_zone(const Inventory& inventory, const Host& host) {
+  return !host.record.zone().empty() && std::ranges::any_of(inventory.servers, [&](const auto& entry) {
+    const StorageServer& server = entry.second;
+    return server.get_descriptor().zone() == host.record.zone() && !server.is_retired() &&
+           server.reports.is_interrupted() &&
+           std::chrono::abs(server.reports.get_last_report_time() - host.reports.get_last_report_time()) <=
+               ReportHistory::kMaxReportGap;
+  });
 }
 
 }  // namespace
@@ -83,8 +92,7 @@ Result<> TakeoverGate::check_outage_grace_periods(const Host& host) {
                       host.get_name(), format_duration(grace_period));
   }
   const Outage& outage = find_outage(host);
-  if (outage.recent_down_host_count >= kMinMajorityOutageHostCount &&
-      outage.recent_down_host_count > reporting_host_count_) {
+  if (outage.recent_down_host_count > std::max<size_t>(reporting_host_count_, 1)) {
     return make_error(
         ErrorCode::kUnavailable,
         "host {} is down; no VM restarts by itself, because {} hosts vanished at once and only {} "
@@ -99,11 +107,19 @@ Result<> TakeoverGate::check_outage_grace_periods(const Host& host) {
   }
   // The last report precedes the outage by up to kMaxReportGap.
   const Duration delay = grace_period + ReportHistory::kMaxReportGap;
-  if (outage.down_host_count > 1 &&
-      get_time() < host.reports.get_last_report_time() + context_.options.node_timeout + delay) {
+  if (get_time() >= host.reports.get_last_report_time() + context_.options.node_timeout + delay) {
+    return {};
+  }
+  if (outage.down_host_count > 1) {
     return make_error(ErrorCode::kUnavailable,
                       "host {} is down; the restart waits for {}, because {} hosts vanished at once",
                       host.get_name(), format_duration(delay), outage.down_host_count);
+  }
+  if (has_vanished_with_server_of_zone(inventory_, host)) {
+    return make_error(
+        ErrorCode::kUnavailable,
+        "host {} is down; the restart waits for {}, because storage in zone {} vanished with it",
+        host.get_name(), format_duration(delay), host.record.zone());
   }
   return {};
 }

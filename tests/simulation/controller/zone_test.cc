@@ -247,6 +247,19 @@ TEST_F(ZoneTest, IsolationOfAZoneWithTheLeaderForUnder15SecondsRestartsNoVm) {
   }
 }
 
+TEST_F(ZoneTest, IsolationOfAZoneWithOneHostInServiceForUnder15SecondsRestartsNoVm) {
+  create_vm("web", "host-0");
+  for (const char* name : {"host-3", "host-6", "host-9"}) {
+    call("CordonHost", fmt::format("name: '{}'", name));
+  }
+  simulation.run_for(15s);
+  std::ranges::for_each(list_zone_nodes(0), [&](Node* node) { topology.isolate_node(*node); });
+  simulation.run_for(15s);
+  topology.heal_partitions();
+  simulation.run_for(15s);
+  expect_running("web", 1);
+}
+
 TEST_F(ZoneTest, RebalanceRefillsAZoneThatHasReturned) {
   create_vms_on_all_hosts(3);
   EXPECT_THAT(call<v1::HostRebalancePlan>("PlanHostRebalance").moves(), IsEmpty());
