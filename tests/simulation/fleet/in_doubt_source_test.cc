@@ -8,6 +8,8 @@ namespace {
 // The destination has resumed the guest, and then crashed.
 class InDoubtSourceTest : public testing::Test, protected TestFleet {
  protected:
+  explicit InDoubtSourceTest(const FleetConfig& config = {}) : TestFleet(config) {}
+
   void SetUp() override {
     hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, 20ms);
     topology.partition_nodes({&source.get_node()}, storage.get_nodes());
@@ -31,7 +33,13 @@ TEST_F(InDoubtSourceTest, VmRestartsDuringThePartition) {
   EXPECT_OK(get_verdict());
 }
 
-TEST_F(InDoubtSourceTest, VmRestartsOnceTheSourceIsPoweredOff) {
+// In a fleet of three, the two hosts would be most hosts, whose VMs do not restart.
+class InDoubtSourceOfFourHostsTest : public InDoubtSourceTest {
+ protected:
+  InDoubtSourceOfFourHostsTest() : InDoubtSourceTest({.host_count = 4}) {}
+};
+
+TEST_F(InDoubtSourceOfFourHostsTest, VmRestartsOnceTheSourceIsPoweredOff) {
   source.get_node().cut_power();
   EXPECT_TRUE(wait_for_restart());
 }
