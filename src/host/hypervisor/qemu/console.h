@@ -21,6 +21,7 @@ class Console {
   Task<Result<>> fetch_output();
   // Returns the history from `offset`, or all of it if that offset has been discarded.
   std::string get_output(uint64_t offset) const;
+  void append_output(std::string_view new_output);
   uint64_t get_start_offset() const { return start_offset_; }
   uint64_t get_id() const { return id_; }
   void set_id(uint64_t id) { id_ = id; }
@@ -31,7 +32,6 @@ class Console {
  private:
   Task<Result<>> read_ring_buffer();
   Task<Result<>> read_log();
-  void append_output(std::string_view new_output);
 
   QmpClient& monitor_;
   bool has_ring_buffer_;

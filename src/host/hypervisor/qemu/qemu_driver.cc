@@ -68,6 +68,7 @@ class QemuDriver final : public hypervisor::Hypervisor {
     CO_ASSIGN_OR_RETURN(*spec.mutable_machine(), select_boot_machine(support, spec));
     CO_ASSIGN_OR_RETURN(auto vm, co_await start_vm(std::move(config), /*is_incoming=*/false, previous_boot));
     CO_RETURN_IF_ERROR(co_await vm->initialize_new());
+    vm->start_boot_disk_check(context_.runtime.get_network());
     co_return std::move(vm);
   }
 

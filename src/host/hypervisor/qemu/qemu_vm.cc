@@ -4,6 +4,7 @@
 #include "base/common/sizes.h"
 #include "base/io/combinators.h"
 #include "base/process/blocking_call.h"
+#include "host/hypervisor/qemu/boot_sector.h"
 #include "host/hypervisor/qemu/command_line.h"
 
 namespace handoff::qemu {
@@ -42,6 +43,20 @@ Task<Result<>> QemuVm::initialize_new() {
   CO_RETURN_IF_ERROR(co_await run_command("cont"));
   tasks_.spawn(watch_guest());
   co_return {};
+}
+
+void QemuVm::start_boot_disk_check(Network& network) {
+  if (!config_.spec.qemu().kernel_path().empty()) {
+    return;
+  }
+  tasks_.spawn([this, &network]() -> Task<> {
+    if (co_await lacks_bootable_disk(network, config_.disks)) {
+      log_warning("no disk has BIOS boot code: vm={}", config_.spec.name());
+      console_.append_output(
+          "handoff: nothing boots, because no disk has BIOS boot code in its first sector. A UEFI-only image "
+          "needs an adopted libvirt domain, or --kernel.\r\n");
+    }
+  });
 }
 
 // Does not wait for QEMU, which may be blocked in a flush until the caller serves the disks.

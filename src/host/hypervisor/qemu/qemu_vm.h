@@ -20,6 +20,8 @@ class QemuVm : public hypervisor::VirtualMachine {
          MonitorConnection monitor_connection, GuestNetwork guest_network = {});
 
   Task<Result<>> initialize_new();
+  // Writes to the console if the firmware has nothing to boot.
+  void start_boot_disk_check(Network& network);
   Task<Result<>> initialize_incoming();
   void initialize_adopted(const DetachedState& state);
   // For a detached guest that has powered itself off, and whose process has ended.
