@@ -7,6 +7,7 @@
 #include "cli/framework/report_option.h"
 #include "cli/framework/time_option.h"
 #include "cli/rollout/record.h"
+#include "cli/rollout/selection.h"
 #include "cli/rollout/store.h"
 
 namespace handoff::cli {
@@ -43,10 +44,46 @@ Result<std::string> get_rollout_name(Invocation& invocation) {
   return rollout::find_default_rollout(*client);
 }
 
+ValueType make_role_type() {
+  std::vector<std::string> choices(rollout::kRoles.begin(), rollout::kRoles.end());
+  choices.emplace_back("all");
+  ValueType type = make_choice_type(choices);
+  type.is_comma_separated = true;
+  return type;
+}
+
+// A host's name, or ROLE/NAME.
+ValueType make_node_type() {
+  ValueType type = kNameType;
+  type.validate = [](const std::string& text) {
+    const size_t separator = text.find('/');
+    const bool has_role =
+        separator != std::string::npos && std::ranges::count(rollout::kRoles, text.substr(0, separator)) > 0;
+    return kNameType.validate(has_role ? text.substr(separator + 1) : text);
+  };
+  return type;
+}
+
+Result<std::set<std::string>> get_roles(Invocation& invocation) {
+  std::set roles(invocation.get_strings("--role").begin(), invocation.get_strings("--role").end());
+  if (roles.erase("all") > 0) {
+    roles = std::set<std::string>(rollout::kRoles.begin(), rollout::kRoles.end());
+  }
+  if (roles.empty()) {
+    roles.emplace(rollout::kHostRole);
+  }
+  if (invocation.has_argument("--selector") && roles != std::set{std::string(rollout::kHostRole)}) {
+    return invocation.make_usage_error("only hosts have labels, so --selector excludes another --role");
+  }
+  return roles;
+}
+
 Result<v1::Rollout> make_record(Invocation& invocation) {
   v1::Rollout record;
   record.set_command(invocation.get_string("--exec"));
   record.set_wave_size(invocation.get_integer("--wave-size").value_or(1));
+  record.set_storage_wave_size(invocation.get_integer("--storage-wave-size").value_or(0));
+  ASSIGN_OR_RETURN(const std::set<std::string> roles, get_roles(invocation));
   record.set_command_timeout_ns(
       invocation.get_duration("--exec-timeout").value_or(kDefaultCommandTimeout).count());
   record.set_health_timeout_ns(
@@ -71,7 +108,7 @@ Result<v1::Rollout> make_record(Invocation& invocation) {
   v1::DrainRequest& options = *record.mutable_drain_options();
   ASSIGN_OR_RETURN(options, make_drain_request(invocation));
   ASSIGN_OR_RETURN(const client::ApiClient* const client, invocation.get_client());
-  ASSIGN_OR_RETURN(const auto host_names, rollout::select_hosts(*client, options));
+  ASSIGN_OR_RETURN(const auto host_names, rollout::select_nodes(*client, roles, options, record.wait_for()));
   for (const std::string& name : host_names) {
     record.add_hosts()->set_name(name);
   }
@@ -88,9 +125,12 @@ Result<Output> plan_first_wave(Invocation& invocation, const v1::Rollout& record
   std::vector<std::string> host_names;
   for (const v1::RolloutHost& host : record.hosts()) {
     host_names.push_back(host.name());
-    if (host_names.size() <= record.wave_size()) {
+    if (!rollout::is_daemon(host) && std::cmp_less(request.hosts_size(), record.wave_size())) {
       request.add_hosts(host.name());
     }
+  }
+  if (request.hosts().empty()) {
+    return Output().set_field("rollout_hosts", host_names);
   }
   ASSIGN_OR_RETURN(const v1::DrainPlan plan, invocation.call(client::kPlanDrain, request));
   return make_plan_output(plan).set_field("rollout_hosts", host_names);
@@ -205,6 +245,10 @@ Command make_start_command() {
        Arity::kRequired},
       {"--wave-size", make_integer_type(1, UINT16_MAX),
        "Hosts that may be in progress at once, after a start with one (default: 1)"},
+      {"--role", make_role_type(), "Cover the nodes of these roles, in this order (default: host)",
+       Arity::kZeroOrMore},
+      {"--storage-wave-size", make_integer_type(1, UINT16_MAX),
+       "Storage servers that may be in progress at once, if every log keeps its quorum (default: 1)"},
       {"--soak", kDurationType,
        "Time for which each patched host must run VMs (default: 5m; 3s in a local cluster)"},
       {"--health-exec",
@@ -214,7 +258,7 @@ Command make_start_command() {
       {"--allow-controller-outage", kFlagType,
        "Also patch a machine without which no controller or no etcd quorum is up"},
       {"--wait-for", make_choice_type({"reboot", "restart", "exit"}),
-       "What the command causes: a reboot of the machine, a restart of handoff-host, or neither "
+       "What the command causes: a reboot of the machine, a restart of the daemon, or neither "
        "(default: reboot; restart in a local cluster)"},
       {"--exec-timeout", kDurationType, "End a command that runs for longer (default: 1h)"},
       {"--health-timeout", kDurationType, "Time for a host to return after its command (default: 15m)"},
@@ -225,10 +269,12 @@ Command make_start_command() {
       .parameters = add_runner_parameters(concatenate_parameters(parameters, make_drain_parameters())),
       .examples =
           {R"(--wave-size 40 --exec 'ssh "$HANDOFF_HOST" sudo patch-and-reboot')",
+           R"(--role all --wave-size 200 --storage-wave-size 20 --exec 'ssh "$HANDOFF_HOST" sudo patch-and-reboot')",
            R"(--selector rack=a --wait-for exit --exec 'echo "$HANDOFF_HOST"' --report rollout.html)"},
       .run = start_rollout,
       .notes =
-          "Without HOST or --selector, it covers every host. --timeout applies to each host's drain.\n"
+          "Without HOST or --selector, it covers every node of --role. --timeout applies to each host's "
+          "drain.\n"
           "The command runs at most once for each host, and only while the host has no disk.\n"
           "Without --service it runs on this machine. Use --detach or --service to outlive the terminal.\n"
           "After a crash or Ctrl-C, repeat the command line or use 'handoff rollout resume'."};
@@ -239,49 +285,50 @@ Command make_start_command() {
 CommandGroup make_rollout_commands() {
   const ObjectKind kind{"rollout", "rollout-1"};
   const Parameter name{"NAME", kNameType, "Name of the rollout (default: the unfinished one, or the latest)"};
-  return {
-      .noun = "rollout",
-      .help = "Rolling maintenance of hosts",
-      .commands =
-          {make_start_command(),
-           {.verb = "status",
-            .help = "Show the state of each host, and the reason for any wait or failure",
-            .parameters = {name, make_report_parameter()},
-            .examples = {"", kind.example_key},
-            .run = show_rollout,
-            .aliases = {"show"}},
-           {.verb = "wait",
-            .help = "Follow a rollout to its end without changing it, and exit as 'rollout start' does",
-            .parameters = {name, make_report_parameter()},
-            .examples = {"", "rollout-1 --report rollout.html"},
-            .run = wait_for_rollout},
-           make_serve_command(),
-           {.verb = "list", .help = "List rollouts", .examples = {""}, .run = list_rollouts},
-           {.verb = "pause",
-            .help = "Start no further drain or command until 'rollout resume'",
-            .parameters = {name},
-            .examples = {""},
-            .run = pause_rollout},
-           {.verb = "resume",
-            .help = "Continue after a pause, a crash or a failure, and drain blocked hosts again",
-            .parameters = add_runner_parameters(
-                {name,
-                 {"--retry", kNameType, "Run the command again for these failed hosts", Arity::kZeroOrMore},
-                 {"--skip", kNameType, "Omit these hosts; a failed one stays cordoned", Arity::kZeroOrMore},
-                 {"--assume-ended", kNameType, "Fail these hosts, whose command on another machine has ended",
-                  Arity::kZeroOrMore},
-                 make_end_time_parameter()}),
-            .examples = {"", "rollout-1 --retry host-3 --skip host-7"},
-            .run = resume_rollout,
-            .notes = "If another process still runs the rollout, this command follows it to its end."},
-           {.verb = "cancel",
-            .help = "End a rollout for good: cancel its drains, and let started commands finish",
-            .parameters = add_runner_parameters({name}),
-            .examples = {""},
-            .run = cancel_rollout},
-           kind.make_delete_command("Remove a rollout that is not running from the history",
-                                    client::kDeleteRollout)},
-      .has_default_command = true};
+  return {.noun = "rollout",
+          .help = "Rolling maintenance of hosts, storage servers and controllers",
+          .commands =
+              {make_start_command(),
+               {.verb = "status",
+                .help = "Show the state of each host, and the reason for any wait or failure",
+                .parameters = {name, make_report_parameter()},
+                .examples = {"", kind.example_key},
+                .run = show_rollout,
+                .aliases = {"show"}},
+               {.verb = "wait",
+                .help = "Follow a rollout to its end without changing it, and exit as 'rollout start' does",
+                .parameters = {name, make_report_parameter()},
+                .examples = {"", "rollout-1 --report rollout.html"},
+                .run = wait_for_rollout},
+               make_serve_command(),
+               {.verb = "list", .help = "List rollouts", .examples = {""}, .run = list_rollouts},
+               {.verb = "pause",
+                .help = "Start no further drain or command until 'rollout resume'",
+                .parameters = {name},
+                .examples = {""},
+                .run = pause_rollout},
+               {.verb = "resume",
+                .help = "Continue after a pause, a crash or a failure, and drain blocked hosts again",
+                .parameters = add_runner_parameters(
+                    {name,
+                     {"--retry", make_node_type(), "Run the command again for these failed hosts",
+                      Arity::kZeroOrMore},
+                     {"--skip", make_node_type(), "Omit these hosts; a failed one stays cordoned",
+                      Arity::kZeroOrMore},
+                     {"--assume-ended", make_node_type(),
+                      "Fail these hosts, whose command on another machine has ended", Arity::kZeroOrMore},
+                     make_end_time_parameter()}),
+                .examples = {"", "rollout-1 --retry host-3 --skip host-7"},
+                .run = resume_rollout,
+                .notes = "If another process still runs the rollout, this command follows it to its end."},
+               {.verb = "cancel",
+                .help = "End a rollout for good: cancel its drains, and let started commands finish",
+                .parameters = add_runner_parameters({name}),
+                .examples = {""},
+                .run = cancel_rollout},
+               kind.make_delete_command("Remove a rollout that is not running from the history",
+                                        client::kDeleteRollout)},
+          .has_default_command = true};
 }
 
 }  // namespace handoff::cli

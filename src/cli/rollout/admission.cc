@@ -1,5 +1,7 @@
 #include "cli/rollout/admission.h"
 
+#include <span>
+
 #include "cli/client/drain_format.h"
 #include "cli/rollout/quorum_check.h"
 #include "cli/rollout/record.h"
@@ -7,30 +9,33 @@
 namespace handoff::rollout {
 namespace {
 
-v1::RolloutHost* find_next_host(v1::Rollout& rollout) {
-  const std::vector<int> indexes = list_pending_indexes(rollout, get_current_role(rollout));
-  return indexes.empty() ? nullptr : rollout.mutable_hosts(indexes.front());
-}
+// The admission takes at most this share of the time, because the controller plans the whole wave for it.
+constexpr int kAdmissionTimeDivisor = 5;
 
-// Returns why `host` must wait until other hosts have returned to service, or an empty string.
-Result<std::string> find_capacity_shortage(const RolloutStep& step, const v1::RolloutHost& host) {
-  if (std::ranges::none_of(step.rollout.hosts(), is_out_of_service)) {
+// Returns why `hosts` must wait until other hosts have returned to service, or an empty string.
+Result<std::string> find_capacity_shortage(const RolloutStep& step, std::span<v1::RolloutHost* const> hosts) {
+  const v1::RolloutHost& host = *hosts.front();
+  if (is_daemon(host) ||
+      (hosts.size() == 1 && std::ranges::none_of(step.rollout.hosts(), is_out_of_service))) {
     return "";
   }
-  if (host.is_deferred()) {
+  if (std::ranges::any_of(hosts, &v1::RolloutHost::is_deferred)) {
     return host.name() + " is drained alone";
   }
   v1::DrainRequest request = step.rollout.drain_options();
-  request.add_hosts(host.name());
+  for (const v1::RolloutHost* const added : hosts) {
+    request.add_hosts(added->name());
+  }
   for (const v1::RolloutHost& other : step.rollout.hosts()) {
-    if (other.state() == v1::ROLLOUT_HOST_STATE_DRAINING) {
+    if (other.state() == v1::ROLLOUT_HOST_STATE_DRAINING && !is_daemon(other)) {
       request.add_hosts(other.name());
     }
   }
   const Result<v1::DrainPlan> plan = step.client.call(client::kPlanDrain, request);
   if (!plan) {
-    // The drain reports any other error for its host.
-    return is_transient(plan.error()) ? Result<std::string>(Failure(plan.error())) : "";
+    // The drain reports any other error for its host. The others still need a plan.
+    return is_transient(plan.error()) ? Result<std::string>(Failure(plan.error()))
+                                      : (hosts.size() == 1 ? "" : plan.error().message);
   }
   for (const v1::DrainHost& planned : plan->hosts()) {
     if (has_only_vm_blockers(planned)) {
@@ -92,7 +97,7 @@ Result<std::string> admit_retries(RolloutStep& step) {
       reject_retries(rollout, "other hosts have failed, and are out of service");
       break;
     }
-    ASSIGN_OR_RETURN(std::string shortage, find_capacity_shortage(step, *host));
+    ASSIGN_OR_RETURN(std::string shortage, find_capacity_shortage(step, {&host, 1}));
     if (!shortage.empty()) {
       return shortage;
     }
@@ -101,35 +106,56 @@ Result<std::string> admit_retries(RolloutStep& step) {
   return "";
 }
 
-// Returns why the next host cannot start, or an empty string.
-Result<std::string> admit_hosts(RolloutStep& step) {
-  ASSIGN_OR_RETURN(std::string retry_reason, admit_retries(step));
-  if (!retry_reason.empty()) {
-    return retry_reason;
-  }
-  while (count_free_slots(step.rollout) > 0) {
-    v1::RolloutHost* const host = find_next_host(step.rollout);
+std::vector<v1::RolloutHost*> list_admissible_hosts(RolloutStep& step) {
+  const size_t free_count = count_free_slots(step.rollout);
+  std::vector<v1::RolloutHost*> hosts;
+  for (const int index : list_pending_indexes(step.rollout, get_current_role(step.rollout))) {
+    v1::RolloutHost* const host = step.rollout.mutable_hosts(index);
     // A host that this step has deferred is still reported with the rollout's cordon.
-    if (host == nullptr || step.get_observation(*host).state != v1::ROLLOUT_HOST_STATE_PENDING) {
+    if (hosts.size() == free_count || step.get_observation(*host).state != v1::ROLLOUT_HOST_STATE_PENDING) {
       break;
     }
-    ASSIGN_OR_RETURN(std::string reason, find_storage_risk(step));
-    if (reason.empty()) {
-      ASSIGN_OR_RETURN(reason, find_capacity_shortage(step, *host));
-    }
-    if (!reason.empty()) {
-      return reason;
-    }
-    const v1::Host& reported = step.reported_hosts[host->name()];
-    if (const std::string owner = find_other_rollout(reported); !owner.empty()) {
-      end_attempt(*host, v1::ROLLOUT_HOST_STATE_BLOCKED,
-                  fmt::format("{} has cordoned the host; uncordon it once no command runs for it", owner));
-      continue;
-    }
-    host->set_was_cordoned(reported.is_cordoned());
-    begin_attempt(*host);
+    hosts.push_back(host);
   }
-  return "";
+  return hosts;
+}
+
+void admit_host(RolloutStep& step, v1::RolloutHost& host) {
+  const v1::Host& reported = step.reported_hosts[host.name()];
+  if (const std::string owner = find_other_rollout(reported); !owner.empty()) {
+    return end_attempt(
+        host, v1::ROLLOUT_HOST_STATE_BLOCKED,
+        fmt::format("{} has cordoned the host; uncordon it once no command runs for it", owner));
+  }
+  host.set_was_cordoned(reported.is_cordoned());
+  begin_attempt(host);
+}
+
+// Returns why the next host cannot start, or an empty string.
+Result<std::string> admit_hosts(RolloutStep& step) {
+  ASSIGN_OR_RETURN(std::string reason, admit_retries(step));
+  // One plan admits all hosts that have a slot. Otherwise a binary search finds how many of them fit.
+  for (size_t max_count = SIZE_MAX; reason.empty();) {
+    std::vector<v1::RolloutHost*> hosts = list_admissible_hosts(step);
+    if (hosts.empty()) {
+      break;
+    }
+    ASSIGN_OR_RETURN(reason, find_storage_risk(step));
+    if (!reason.empty()) {
+      break;
+    }
+    hosts.resize(std::min(hosts.size(), max_count));
+    ASSIGN_OR_RETURN(reason, find_capacity_shortage(step, hosts));
+    if (reason.empty()) {
+      for (v1::RolloutHost* const host : hosts) {
+        admit_host(step, *host);
+      }
+    } else if (hosts.size() > 1) {
+      max_count = hosts.size() / 2;
+      reason.clear();
+    }
+  }
+  return reason;
 }
 
 }  // namespace
@@ -144,7 +170,9 @@ Result<> admit_pending_hosts(RolloutStep& step) {
     }
   } else if (now >= step.observations.next_admission_time) {
     ASSIGN_OR_RETURN(*rollout.mutable_reason(), admit_hosts(step));
-    step.observations.next_admission_time = now + (rollout.reason().empty() ? 0s : kPollInterval);
+    step.observations.next_admission_time =
+        now + std::max<Duration>(rollout.reason().empty() ? 0s : kPollInterval,
+                                 kAdmissionTimeDivisor * (std::chrono::steady_clock::now() - now));
   }
   return {};
 }

@@ -24,13 +24,12 @@ Result<> record_required_bridges(RolloutStep& step, v1::RolloutHost& host, const
   if (support.bridge_list().bridges().empty() && former_vm_names.empty()) {
     return {};
   }
-  ASSIGN_OR_RETURN(const v1::VmList* const list, step.fetch_vms());
-  for (const v1::Vm& vm : list->vms()) {
-    for (const wire::BridgeRequirement& requirement : wire::list_bridge_requirements(vm.spec().qemu())) {
-      if (support.has_bridge_list() ? wire::check_bridges(support, {&requirement, 1}).has_value()
-                                    : former_vm_names.contains(vm.name())) {
-        add_requirement(host, requirement);
-      }
+  ASSIGN_OR_RETURN(const VmSummary* const summary, step.fetch_vm_summary());
+  for (const auto& [key, use] : summary->bridge_uses) {
+    const auto is_user = [&users = use.vm_names](const std::string& name) { return users.contains(name); };
+    if (support.has_bridge_list() ? wire::check_bridges(support, {&use.requirement, 1}).has_value()
+                                  : std::ranges::any_of(former_vm_names, is_user)) {
+      add_requirement(host, use.requirement);
     }
   }
   return {};

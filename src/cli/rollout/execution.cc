@@ -10,8 +10,10 @@
 #include "base/common/units.h"
 #include "cli/client/wall_time.h"
 #include "cli/rollout/bridge_gate.h"
+#include "cli/rollout/machines.h"
 #include "cli/rollout/quorum_check.h"
 #include "cli/rollout/soak.h"
+#include "cli/rollout/zone_loss.h"
 
 namespace handoff::rollout {
 namespace {
@@ -38,9 +40,18 @@ HostCommand& get_command(std::optional<HostCommand>& command, const std::string&
   return command ? *command : command.emplace(output_path);
 }
 
-HostCommand::Environment make_environment(const RolloutStep& step, const v1::Host& host) {
-  return {{"HANDOFF_HOST", host.name()},
-          {"HANDOFF_HOST_ADDRESS", host.address()},
+// Returns the path of the command's files without an extension.
+std::string format_output_stem(const RolloutStep& step, const v1::RolloutHost& host) {
+  std::string name = host.name();
+  std::ranges::replace(name, '/', ':');
+  return fmt::format("{}/{}.{}", step.output_directory, name, host.attempt_count());
+}
+
+HostCommand::Environment make_environment(const RolloutStep& step, const v1::RolloutHost& host,
+                                          const v1::Host& status) {
+  return {{"HANDOFF_HOST", get_node_name(host)},
+          {"HANDOFF_HOST_ADDRESS", remove_scheme(status.address())},
+          {"HANDOFF_ROLE", std::string(get_role(host))},
           {"HANDOFF_ROLLOUT", step.rollout.name()}};
 }
 
@@ -59,19 +70,24 @@ size_t count_exposed_hosts(const v1::Rollout& rollout, const v1::RolloutHost& ho
   });
 }
 
+void record_wait(v1::RolloutHost& host, std::string_view conjunction, std::string_view cause) {
+  host.set_reason(is_daemon(host) ? std::string(cause)
+                                  : fmt::format("the host is empty, {} {}", conjunction, cause));
+}
+
 // Returns whether the rollout's record lets the command start. Otherwise it records the cause in `host`.
 bool check_record(const v1::Rollout& rollout, v1::RolloutHost& host) {
   const size_t slot_count = get_slot_count(rollout);
   if (const std::string reason = find_stop_reason(rollout); !reason.empty()) {
     abandon_attempt(host, v1::ROLLOUT_HOST_STATE_PENDING, reason);
   } else if (rollout.is_paused()) {
-    host.set_reason("the host is empty, and the rollout is paused");
+    record_wait(host, "and", "the rollout is paused");
   } else if (count_exposed_hosts(rollout, host) < slot_count) {
     return true;
   } else if (!host.is_retry() && count_hosts(rollout, v1::ROLLOUT_HOST_STATE_FAILED) >= slot_count) {
     abandon_attempt(host, v1::ROLLOUT_HOST_STATE_PENDING, "other hosts have failed");
   } else {
-    host.set_reason("the host is empty, and waits for patched hosts to be healthy");
+    record_wait(host, "and", "waits for patched hosts to be healthy");
   }
   return false;
 }
@@ -81,7 +97,10 @@ Result<bool> check_cluster(RolloutStep& step, v1::RolloutHost& host) {
   HostObservation& observation = step.get_observation(host);
   ASSIGN_OR_RETURN(std::string risk, find_storage_risk(step));
   if (risk.empty()) {
-    ASSIGN_OR_RETURN(risk, find_quorum_risk(step, host));
+    risk = is_daemon(host) ? describe_unhealthy_host(host, step.reported_hosts[host.name()]) : "";
+    if (risk.empty()) {
+      ASSIGN_OR_RETURN(risk, find_quorum_risk(step, host));
+    }
     if (risk.empty()) {
       return true;
     }
@@ -94,14 +113,21 @@ Result<bool> check_cluster(RolloutStep& step, v1::RolloutHost& host) {
       return false;
     }
   }
-  host.set_reason("the host is empty, but " + risk);
+  record_wait(host, "but", risk);
   return false;
 }
 
 // Returns the host's current status if its command may start now. Otherwise it records the cause in `host`.
 Result<std::optional<v1::Host>> authorize_command(RolloutStep& step, v1::RolloutHost& host) {
+  // The host may be in that zone, and would then be blocked.
+  ASSIGN_OR_RETURN(const std::string zone_loss, describe_lost_zone(step));
+  if (!zone_loss.empty()) {
+    record_wait(host, "but", zone_loss);
+    return std::nullopt;
+  }
   ASSIGN_OR_RETURN(v1::Host status, step.fetch_host(host));
-  if (!status.is_safe_to_reboot() || std::ranges::count(status.cordon_owners(), step.rollout.name()) == 0) {
+  if (!is_daemon(host) &&
+      (!status.is_safe_to_reboot() || std::ranges::count(status.cordon_owners(), step.rollout.name()) == 0)) {
     abandon_attempt(
         host, v1::ROLLOUT_HOST_STATE_BLOCKED,
         fmt::format("no longer safe to reboot: cordon_owners={} is_answering={} disk_count={}",
@@ -109,6 +135,15 @@ Result<std::optional<v1::Host>> authorize_command(RolloutStep& step, v1::Rollout
     return std::nullopt;
   }
   RETURN_IF_ERROR(record_machine(step, status, host));
+  if (is_daemon(host) && step.rollout.wait_for() == v1::ROLLOUT_CONDITION_REBOOT) {
+    ASSIGN_OR_RETURN(const std::string host_name, find_colocated_host(step, host));
+    if (!host_name.empty()) {
+      abandon_attempt(
+          host, v1::ROLLOUT_HOST_STATE_BLOCKED,
+          fmt::format("its machine also runs host {}, which a reboot must drain first", host_name));
+      return std::nullopt;
+    }
+  }
   ASSIGN_OR_RETURN(const bool can_spare_host, check_cluster(step, host));
   return can_spare_host ? std::optional(std::move(status)) : std::nullopt;
 }
@@ -123,8 +158,9 @@ Result<> start_command(RolloutStep& step, v1::RolloutHost& host, HostCommand& co
   }
   // An earlier restart must not be taken for the effect of the command.
   if (status && status->incarnation() == host.incarnation_before_command()) {
-    const Result<> started = command.start_process_once(
-        step.rollout.command(), make_environment(step, *status), Duration(step.rollout.command_timeout_ns()));
+    const Result<> started =
+        command.start_process_once(step.rollout.command(), make_environment(step, host, *status),
+                                   Duration(step.rollout.command_timeout_ns()));
     // This step's table lacks the new processes, so the next step examines the command in either case.
     if (started || command.has_started()) {
       return {};
@@ -205,19 +241,22 @@ Result<> poll_command(RolloutStep& step, v1::RolloutHost& host, HostCommand& com
 Result<std::string> find_unmet_condition(RolloutStep& step, const v1::RolloutHost& host, v1::Host& status) {
   // The reports are checked first, because a call to a host that is down takes a whole timeout.
   const v1::Host& reported = step.reported_hosts[host.name()];
-  if (std::string problem = describe_unhealthy_host(reported); !problem.empty()) {
+  if (std::string problem = describe_unhealthy_host(host, reported); !problem.empty()) {
     return problem;
   }
-  if (step.rollout.wait_for() != v1::ROLLOUT_CONDITION_EXIT &&
+  // etcd shows no restart.
+  if (step.rollout.wait_for() != v1::ROLLOUT_CONDITION_EXIT && get_role(host) != "etcd" &&
       reported.incarnation() == host.incarnation_before_command()) {
-    return "handoff-host has not restarted (see --wait-for)";
+    return get_program_name(host) + " has not restarted (see --wait-for)";
   }
   ASSIGN_OR_RETURN(status, step.fetch_host(host));
   if (!status.is_fresh()) {
     return "handoff-host does not answer";
   }
-  if (step.rollout.wait_for() == v1::ROLLOUT_CONDITION_REBOOT &&
-      status.boot_id() == host.boot_id_before_command()) {
+  const bool has_rebooted = is_daemon(host) && host.boot_id_before_command().empty()
+                                ? host.was_down()
+                                : status.boot_id() != host.boot_id_before_command();
+  if (step.rollout.wait_for() == v1::ROLLOUT_CONDITION_REBOOT && !has_rebooted) {
     return "the machine has not rebooted (see --wait-for)";
   }
   // The soak finds a lasting fault.
@@ -239,7 +278,7 @@ Result<std::string> run_health_command(RolloutStep& step, const v1::RolloutHost&
     return "";
   }
   if (pids.empty() && observation.take_poll()) {
-    RETURN_IF_ERROR(command.start_process(step.rollout.health_command(), make_environment(step, status),
+    RETURN_IF_ERROR(command.start_process(step.rollout.health_command(), make_environment(step, host, status),
                                           Duration(step.rollout.health_timeout_ns())));
     observation.health_incarnation = Incarnation(status.incarnation());
   }
@@ -264,18 +303,19 @@ Result<> prepare_command(RolloutStep& step, v1::RolloutHost& host) {
     return {};
   }
   std::set<std::string> former_vm_names;
-  if (!status->qemu().has_bridge_list()) {
+  if (!status->qemu().has_bridge_list() && !is_daemon(host)) {
     ASSIGN_OR_RETURN(former_vm_names, list_former_vms(step, host));
   }
   RETURN_IF_ERROR(record_required_bridges(step, host, *status, former_vm_names));
   host.set_state(v1::ROLLOUT_HOST_STATE_EXECUTING);
   host.clear_reason();
+  host.clear_was_down();
   host.set_command_start_time_ns(client::get_wall_time_ns());
   host.set_command_machine(get_machine_name());
   host.set_command_process_table_id(get_process_table_id());
   host.set_incarnation_before_command(status->incarnation());
   host.set_boot_id_before_command(status->boot_id());
-  host.set_output_path(fmt::format("{}/{}.{}.log", step.output_directory, host.name(), host.attempt_count()));
+  host.set_output_path(format_output_stem(step, host) + ".log");
   return HostCommand(host.output_path()).prepare_start();
 }
 
@@ -289,9 +329,8 @@ Result<> advance_command(RolloutStep& step, v1::RolloutHost& host) {
 
 Result<> poll_health(RolloutStep& step, v1::RolloutHost& host) {
   HostObservation& observation = step.get_observation(host);
-  HostCommand& health_command = get_command(
-      observation.health_command,
-      fmt::format("{}/{}.{}.health.log", step.output_directory, host.name(), host.attempt_count()));
+  HostCommand& health_command =
+      get_command(observation.health_command, format_output_stem(step, host) + ".health.log");
   const Duration timeout(step.rollout.health_timeout_ns());
   if (observation.state_duration <= timeout || host.reason().empty()) {
     v1::Host status;

@@ -4,82 +4,19 @@
 
 #include <set>
 
-#include "base/uring/socket_address.h"
+#include "cli/rollout/machines.h"
 #include "cli/rollout/store.h"
+#include "cli/rollout/zone_loss.h"
 
 namespace handoff::rollout {
 namespace {
 
 using NameSet = std::set<std::string>;
 
-std::string format_node(const v1::Node& node) { return node.role() + "/" + node.name(); }
-
 bool is_node_up(const v1::ClusterStatus& status, const std::string& name) {
   return std::ranges::any_of(status.nodes(), [&](const v1::Node& node) {
     return node.state() == v1::NODE_STATE_UP && format_node(node) == name;
   });
-}
-
-// `address` is HOST:PORT, or a URL of etcd.
-const ResolvedMachine& resolve_machine(RolloutStep& step, std::string address) {
-  if (const size_t scheme_end = address.find("://"); scheme_end != std::string::npos) {
-    address.erase(0, scheme_end + 3);
-  }
-  const auto [entry, is_new] = step.resolved_machines.try_emplace(address);
-  ResolvedMachine& machine = entry->second;
-  if (is_new) {
-    const std::string name = address.substr(0, address.rfind(':'));
-    machine.names.insert(name);
-    const auto addresses = uring::resolve_address(address);
-    machine.lookup_error = addresses ? "" : addresses.error().message;
-    for (const auto& resolved : addresses.value_or(std::vector<uring::SocketAddress>())) {
-      if (!resolved.is_unix()) {
-        machine.names.insert(resolved.format_ip_address());
-      }
-      if (resolved.is_local() && name != "localhost" && !uring::parse_numeric_address(address)) {
-        machine.own_name = name;
-      }
-    }
-  }
-  return machine;
-}
-
-std::vector<std::string> list_addresses(const v1::Node& node) {
-  std::vector<std::string> addresses{node.address()};
-  addresses.insert(addresses.end(), node.other_addresses().begin(), node.other_addresses().end());
-  return addresses;
-}
-
-bool is_on_machine(RolloutStep& step, const v1::Node& node, const auto& machine_addresses) {
-  if (machine_addresses.empty()) {
-    return false;
-  }
-  return std::ranges::any_of(list_addresses(node), [&](const std::string& address) {
-    return std::ranges::any_of(resolve_machine(step, address).names, [&](const std::string& name) {
-      return std::ranges::count(machine_addresses, name) > 0;
-    });
-  });
-}
-
-// Returns the advertised names of the rollout's machine, if `host` is on that machine. One common interface
-// address does not show that: every machine may have the same one on a bridge.
-Result<NameSet> list_own_names(RolloutStep& step, const v1::ClusterStatus& status, const v1::Host& host) {
-  NameSet names;
-  ASSIGN_OR_RETURN(const std::vector<std::string> own_addresses, uring::list_interface_addresses());
-  const ResolvedMachine& advertised = resolve_machine(step, host.address());
-  const bool has_same_addresses =
-      !own_addresses.empty() && std::ranges::is_permutation(own_addresses, host.machine_addresses());
-  if (advertised.own_name.empty() && !has_same_addresses &&
-      std::ranges::find_first_of(own_addresses, advertised.names) == own_addresses.end()) {
-    return names;
-  }
-  for (const v1::Node& node : status.nodes()) {
-    for (const std::string& address : list_addresses(node)) {
-      names.insert(resolve_machine(step, address).own_name);
-    }
-  }
-  names.erase("");
-  return names;
 }
 
 // Describes a node that counts towards a quorum and whose machine is unknown, or returns an empty string.
@@ -101,6 +38,9 @@ std::string find_unresolved_node(RolloutStep& step, const v1::ClusterStatus& sta
 // A node that is down may return before its machine reboots, and one that seems down may only be slow.
 Result<NameSet> list_machine_nodes(RolloutStep& step, const v1::RolloutHost& host) {
   NameSet nodes(host.colocated_nodes().begin(), host.colocated_nodes().end());
+  if (is_daemon(host)) {
+    nodes.insert(host.name());
+  }
   ASSIGN_OR_RETURN(const v1::ClusterStatus* const status, step.fetch_cluster_status());
   for (const v1::Node& node : status->nodes()) {
     if (node.role() != "host" && is_on_machine(step, node, host.machine_addresses())) {
@@ -183,17 +123,38 @@ Result<std::string> check_storage_quorums(const RolloutStep& step,
                                                 : check->reasons(0));
 }
 
+// Whether servers are down, and only those whose own command has started. check-reboot decides about further
+// ones.
+bool is_storage_wave_running(const v1::Rollout& rollout, const v1::ClusterStatus& status) {
+  NameSet rebooting_nodes;
+  for (const v1::RolloutHost& host : rollout.hosts()) {
+    if (get_role(host) == "storage" && (host.state() == v1::ROLLOUT_HOST_STATE_EXECUTING ||
+                                        host.state() == v1::ROLLOUT_HOST_STATE_WAITING_FOR_HEALTH)) {
+      rebooting_nodes.insert(host.name());
+      rebooting_nodes.insert(host.colocated_nodes().begin(), host.colocated_nodes().end());
+    }
+  }
+  const RoleCensus servers = count_nodes(status, "storage", rebooting_nodes);
+  return servers.remaining_count + servers.rebooting_names.size() == servers.node_count &&
+         count_nodes(status, "storage", {}).remaining_count < servers.node_count;
+}
+
 }  // namespace
 
 Result<std::string> find_storage_risk(RolloutStep& step) {
+  ASSIGN_OR_RETURN(std::string zone_loss, describe_lost_zone(step));
+  if (!zone_loss.empty()) {
+    return zone_loss;
+  }
   ASSIGN_OR_RETURN(const v1::ClusterStatus* const status, step.fetch_cluster_status());
   const v1::ReplicaHealth& health = status->replica_health();
   const RoleCensus servers = count_nodes(*status, "storage", {});
   // A log that is only misplaced has all of its replicas, and may stay so until a machine is added.
   const uint64_t tolerated_count =
       servers.remaining_count == servers.node_count ? health.misplaced_log_count() : 0;
-  if (health.unavailable_log_count() + health.unhealthy_log_count() > 0 ||
-      health.degraded_log_count() > tolerated_count) {
+  const bool is_degraded = health.unhealthy_log_count() > 0 || health.degraded_log_count() > tolerated_count;
+  if (health.unavailable_log_count() > 0 ||
+      (is_degraded && !is_storage_wave_running(step.rollout, *status))) {
     return fmt::format("storage is at risk: unavailable_log_count={} degraded_log_count={}",
                        health.unavailable_log_count(), health.degraded_log_count());
   }
@@ -205,16 +166,8 @@ Result<std::string> find_storage_risk(RolloutStep& step) {
 
 Result<> record_machine(RolloutStep& step, const v1::Host& host_status, v1::RolloutHost& host) {
   ASSIGN_OR_RETURN(const v1::ClusterStatus* const status, step.fetch_cluster_status());
-  NameSet machine = resolve_machine(step, host_status.address()).names;
-  ASSIGN_OR_RETURN(NameSet own_names, list_own_names(step, *status, host_status));
-  machine.merge(own_names);
-  machine.insert(host_status.machine_addresses().begin(), host_status.machine_addresses().end());
   clear_machine(host);
-  // If the whole cluster is on one machine, the command does not reboot that machine.
-  if (!std::ranges::all_of(status->nodes(),
-                           [&](const v1::Node& node) { return is_on_machine(step, node, machine); })) {
-    host.mutable_machine_addresses()->Assign(machine.begin(), machine.end());
-  }
+  ASSIGN_OR_RETURN(*host.mutable_machine_addresses(), list_machine_addresses(step, host, host_status));
   ASSIGN_OR_RETURN(const NameSet nodes, list_machine_nodes(step, host));
   for (const std::string& name : nodes) {
     if (is_node_up(*status, name)) {

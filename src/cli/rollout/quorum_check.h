@@ -6,7 +6,7 @@
 
 namespace handoff::rollout {
 
-// Returns why no host may leave service, or an empty string.
+// Returns why no machine may leave service, which includes a lost zone, or an empty string.
 Result<std::string> find_storage_risk(RolloutStep& step);
 
 // Sets host.machine_addresses and host.colocated_nodes. Precondition: host_status.is_fresh().

@@ -27,6 +27,7 @@ Result<v1::RolloutHost*> find_host(v1::Rollout& rollout, const std::string& name
 
 void copy_options(const v1::Rollout& source, v1::Rollout& destination) {
   destination.set_wave_size(source.wave_size());
+  destination.set_storage_wave_size(source.storage_wave_size());
   destination.set_wait_for(source.wait_for());
   destination.set_command_timeout_ns(source.command_timeout_ns());
   destination.set_health_timeout_ns(source.health_timeout_ns());

@@ -18,7 +18,10 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr Duration kStepInterval = 200ms;
+// Each step reads all hosts and the whole record.
+constexpr Duration kStepIntervalPerHost = 500us;
+constexpr Duration kMinStepInterval = 200ms;
+constexpr Duration kMaxStepInterval = 2s;
 // Safety does not depend on the lease, so it is short: a successor waits this long after a crash.
 constexpr Duration kLeaseDuration = 5s;
 constexpr Duration kMaxLeaseDuration = 10min;
@@ -55,7 +58,7 @@ class Runner {
         release_lease();
         return Failure(reported.error());
       }
-      std::this_thread::sleep_for(kStepInterval);
+      std::this_thread::sleep_for(get_step_interval(rollout_));
     }
   }
 
@@ -144,8 +147,8 @@ class Runner {
     const Duration interval = start_time - std::exchange(last_advance_time_, start_time);
     RolloutStep step{client_, output_directory_, next, observations_, std::min(interval, kLeaseDuration)};
     RETURN_IF_ERROR(advance_hosts(step));
-    lease_duration_ =
-        std::clamp<Duration>(3 * (Clock::now() - start_time), kLeaseDuration, kMaxLeaseDuration);
+    lease_duration_ = std::clamp<Duration>(3 * (Clock::now() - start_time + get_step_interval(next)),
+                                           kLeaseDuration, kMaxLeaseDuration);
     return {};
   }
 
@@ -172,6 +175,10 @@ class Runner {
 };
 
 }  // namespace
+
+Duration get_step_interval(const v1::Rollout& rollout) {
+  return std::clamp(rollout.hosts_size() * kStepIntervalPerHost, kMinStepInterval, kMaxStepInterval);
+}
 
 // The start time distinguishes the rollouts of different clusters.
 std::string get_output_directory(const std::string& log_directory, const v1::Rollout& rollout) {

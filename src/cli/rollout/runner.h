@@ -30,6 +30,9 @@ struct RunnerOptions {
 Result<v1::Rollout> run_rollout(const client::ApiClient& client, const v1::Rollout& rollout,
                                 const RunnerOptions& options);
 
+// Returns how long a runner sleeps between its steps.
+Duration get_step_interval(const v1::Rollout& rollout);
+
 // Returns the rollout's directory in RunnerOptions::log_directory.
 std::string get_output_directory(const std::string& log_directory, const v1::Rollout& rollout);
 

@@ -5,6 +5,8 @@
 #include "base/common/units.h"
 #include "cli/client/wall_time.h"
 #include "cli/rollout/bridge_gate.h"
+#include "cli/rollout/quorum_check.h"
+#include "cli/rollout/soak_vm.h"
 #include "protocol/enum_names.h"
 
 namespace handoff::rollout {
@@ -18,14 +20,22 @@ constexpr Duration kMinUnhealthyTimeout = 10s;
 constexpr Duration kMaxUnhealthyTimeout = 1min;
 // A migration can also fail because of its VM or its source.
 constexpr size_t kMaxOfferedVmCount = 4;
-// Bounds the record of a large rollout, which the controller limits to 1 MiB.
+// Bounds the record of a large rollout, which the runner reads in each step.
 constexpr int kMaxMonitoredBridgeCount = 4;
-constexpr char kCrashReason[] = "handoff-host or its machine crashed after the host had returned to service";
+// A soak that advances lists the host's VMs at most this often.
+constexpr int kMaxSoakPollCount = 60;
+
+std::string describe_crash(const v1::RolloutHost& host) {
+  return is_daemon(host) ? get_program_name(host) + " restarted during its soak"
+                         : "handoff-host or its machine crashed after the host had returned to service";
+}
 
 // A catalog recovery changes the counter without a crash, and has an older record until the host reports.
+// Other daemons have no counter.
 bool has_crashed(const v1::RolloutHost& host, const v1::Host& status) {
   return status.state() != v1::NODE_STATE_DOWN && status.incarnation() != host.incarnation_after_command() &&
-         status.crash_count() > host.crash_count_after_command();
+         (is_daemon(host) ? host.state() == v1::ROLLOUT_HOST_STATE_SOAKING
+                          : status.crash_count() > host.crash_count_after_command());
 }
 
 void record_incarnation(v1::RolloutHost& host, const v1::Host& status) {
@@ -46,9 +56,9 @@ Result<std::string> fetch_problem(const client::ApiClient& client, const v1::Rol
   }
   RETURN_IF_ERROR(client::check_host_was_asked(*status));
   if (has_crashed(host, *status)) {
-    return kCrashReason;
+    return describe_crash(host);
   }
-  if (std::string problem = describe_unhealthy_host(*status); !problem.empty()) {
+  if (std::string problem = describe_unhealthy_host(host, *status); !problem.empty()) {
     return problem;
   }
   return status->is_fresh() ? describe_lost_bridge(host, *status) : "handoff-host does not answer";
@@ -59,18 +69,18 @@ Result<std::string> fetch_problem(const client::ApiClient& client, const v1::Rol
 Result<bool> check_patched_host(RolloutStep& step, v1::RolloutHost& host, bool needs_answer) {
   const v1::Host& reported = step.reported_hosts[host.name()];
   if (has_crashed(host, reported)) {
-    fail_host(host, kCrashReason);
+    fail_host(host, describe_crash(host));
     return false;
   }
   if (reported.state() != v1::NODE_STATE_DOWN || reported.incarnation() == host.incarnation_after_command()) {
     record_incarnation(host, reported);
   }
-  std::string problem = describe_unhealthy_host(reported);
+  std::string problem = describe_unhealthy_host(host, reported);
   // During the soak, the guest that moves to the host tests its bridges.
   if (problem.empty() && host.has_soaked()) {
     problem = describe_lost_bridge(host, reported);
   }
-  if (problem.empty() && needs_answer) {
+  if (problem.empty() && needs_answer && !is_daemon(host)) {
     ASSIGN_OR_RETURN(problem, fetch_problem(step.client, host));
   }
   if (problem.empty()) {
@@ -84,10 +94,6 @@ Result<bool> check_patched_host(RolloutStep& step, v1::RolloutHost& host, bool n
     fail_host(host, "after the host had returned to service, " + problem);
   }
   return false;
-}
-
-bool is_running(const v1::Vm& vm) {
-  return vm.state() == v1::VM_STATE_RUNNING || vm.state() == v1::VM_STATE_MIGRATING;
 }
 
 // Whether the VM's guest can have stopped before the VM came to its host.
@@ -108,47 +114,6 @@ bool fail_after_vm_crash(v1::RolloutHost& host, const v1::Host& status) {
   }
   fail_host(host, fmt::format("vm {} crashed on the host during the soak", status.last_crashed_vm()));
   return true;
-}
-
-// Returns nullptr if no VM can move to the host. A pending host's VM has to move anyway, so it comes first.
-Result<const v1::Vm*> select_vm(RolloutStep& step, const v1::RolloutHost& host) {
-  const std::vector<v1::Vm>& offered_vms = step.get_observation(host).offered_vms;
-  std::set<std::string> former_vms;
-  if (!offered_vms.empty()) {
-    ASSIGN_OR_RETURN(former_vms, list_former_vms(step, host));
-  }
-  std::map<std::string, v1::RolloutHostState> states;
-  std::set<std::string> busy_hosts;
-  for (const v1::RolloutHost& other : step.rollout.hosts()) {
-    states[other.name()] = other.state();
-    if (is_in_progress(other)) {
-      busy_hosts.insert(other.name());
-    }
-  }
-  const auto get_rank = [&](const v1::Vm& vm) {
-    const auto source = states.find(vm.host());
-    return std::tuple(std::ranges::count(offered_vms, vm.name(), &v1::Vm::name),
-                      vm.spec().qemu().network_devices().empty(), !former_vms.contains(vm.name()),
-                      std::ranges::count(offered_vms, vm.host(), &v1::Vm::host), !vm.spec().has_qemu(),
-                      source == states.end() || source->second != v1::ROLLOUT_HOST_STATE_PENDING,
-                      vm.spec().memory_bytes());
-  };
-  const v1::Host& reported = step.reported_hosts[host.name()];
-  if (reported.max_vm_count() != 0 && reported.vm_count() >= reported.max_vm_count()) {
-    return nullptr;
-  }
-  const uint64_t capacity_bytes = reported.vm_memory_capacity_bytes();
-  ASSIGN_OR_RETURN(const v1::VmList* const list, step.fetch_vms());
-  const v1::Vm* best_vm = nullptr;
-  for (const v1::Vm& vm : list->vms()) {
-    if (vm.state() == v1::VM_STATE_RUNNING && !busy_hosts.contains(vm.host()) &&
-        has_required_bridges(host, vm) &&
-        (capacity_bytes == 0 || reported.vm_memory_bytes() + vm.spec().memory_bytes() <= capacity_bytes) &&
-        (best_vm == nullptr || get_rank(vm) < get_rank(*best_vm))) {
-      best_vm = &vm;
-    }
-  }
-  return best_vm;
 }
 
 void record_rejection(v1::RolloutHost& host, const HostObservation& observation, const std::string& cause) {
@@ -191,7 +156,7 @@ Result<bool> offer_vm(RolloutStep& step, v1::RolloutHost& host) {
   if (step.reported_hosts[host.name()].is_cordoned() || !may_receive_vms(step, host)) {
     return false;
   }
-  ASSIGN_OR_RETURN(const v1::Vm* const vm, select_vm(step, host));
+  ASSIGN_OR_RETURN(const v1::Vm* const vm, select_soak_vm(step, host));
   if (vm == nullptr) {
     return false;
   }
@@ -218,7 +183,7 @@ Result<bool> offer_vm(RolloutStep& step, v1::RolloutHost& host) {
     record_rejection(host, observation, migration.error().message);
   }
   // The next host must not select the same VM.
-  step.vms.reset();
+  step.host_vms.erase(observation.offered_vms.back().host());
   return true;
 }
 
@@ -282,9 +247,9 @@ Result<bool> check_vms(RolloutStep& step, v1::RolloutHost& host) {
 Result<> finish_soak(RolloutStep& step, v1::RolloutHost& host) {
   const HostObservation& observation = step.get_observation(host);
   if (observation.tested_duration < Duration(step.rollout.soak_duration_ns()) &&
-      may_receive_vms(step, host)) {
-    ASSIGN_OR_RETURN(const v1::VmList* const list, step.fetch_vms());
-    host.set_is_untested(std::ranges::any_of(list->vms(), is_running));
+      may_receive_vms(step, host) && !is_daemon(host)) {
+    ASSIGN_OR_RETURN(const VmSummary* const summary, step.fetch_vm_summary());
+    host.set_is_untested(summary->has_running_vm);
   }
   host.set_has_soaked(true);
   while (host.required_bridges_size() > kMaxMonitoredBridgeCount) {
@@ -294,6 +259,16 @@ Result<> finish_soak(RolloutStep& step, v1::RolloutHost& host) {
                                                     : "it has run no VM since its command";
   end_attempt(host, v1::ROLLOUT_HOST_STATE_DONE, host.is_untested() ? reason : "");
   return {};
+}
+
+// A storage server is done only once its replicas have caught up.
+Result<> poll_daemon_soak(RolloutStep& step, v1::RolloutHost& host, bool has_elapsed) {
+  step.get_observation(host).is_soak_advancing = true;
+  host.clear_reason();
+  if (has_elapsed && get_role(host) == "storage" && !step.rollout.is_cancelled()) {
+    ASSIGN_OR_RETURN(*host.mutable_reason(), find_storage_risk(step));
+  }
+  return has_elapsed && host.reason().empty() ? finish_soak(step, host) : Result<>();
 }
 
 }  // namespace
@@ -311,9 +286,13 @@ Result<std::set<std::string>> list_former_vms(const RolloutStep& step, const v1:
 
 void begin_soak(v1::RolloutHost& host, const v1::Host& status) {
   host.set_state(v1::ROLLOUT_HOST_STATE_SOAKING);
+  reset_crash_counts(host, status);
+  host.set_soak_start_time_ns(client::get_wall_time_ns());
+}
+
+void reset_crash_counts(v1::RolloutHost& host, const v1::Host& status) {
   record_incarnation(host, status);
   host.set_vm_crash_count_after_command(status.vm_crash_count());
-  host.set_soak_start_time_ns(client::get_wall_time_ns());
 }
 
 Result<> poll_soak(RolloutStep& step, v1::RolloutHost& host) {
@@ -331,8 +310,12 @@ Result<> poll_soak(RolloutStep& step, v1::RolloutHost& host) {
     observation.is_soak_advancing = false;
     return {};
   }
+  if (is_daemon(host)) {
+    return poll_daemon_soak(step, host, is_last_poll);
+  }
   if (soak_duration > 0s) {
-    if (!observation.take_poll(std::min(kPollInterval, soak_duration / 4)) && !is_last_poll) {
+    const Duration min_interval = observation.is_soak_advancing ? soak_duration / kMaxSoakPollCount : 0s;
+    if (!observation.take_poll(std::clamp(kPollInterval, min_interval, soak_duration / 4)) && !is_last_poll) {
       return {};
     }
     ASSIGN_OR_RETURN(observation.is_soak_advancing, check_vms(step, host));
@@ -358,9 +341,16 @@ Result<> monitor_done_host(RolloutStep& step, v1::RolloutHost& host) {
 
 Result<> confirm_done_hosts(const client::ApiClient& client, v1::Rollout& rollout,
                             v1::RolloutHostState state) {
+  std::map<std::string, v1::Host> daemons;
+  if (std::ranges::any_of(rollout.hosts(), is_daemon)) {
+    ASSIGN_OR_RETURN(const v1::ClusterStatus status, fetch_status_for_step(client));
+    daemons = list_daemons(status);
+  }
   for (v1::RolloutHost& host : *rollout.mutable_hosts()) {
     if (host.state() == v1::ROLLOUT_HOST_STATE_DONE) {
-      ASSIGN_OR_RETURN(const std::string problem, fetch_problem(client, host));
+      ASSIGN_OR_RETURN(const std::string problem, is_daemon(host)
+                                                      ? describe_unhealthy_host(host, daemons[host.name()])
+                                                      : fetch_problem(client, host));
       if (!problem.empty()) {
         host.set_state(state);
         host.set_reason(problem);

@@ -1,6 +1,7 @@
 #pragma once
 
-// The test of a patched host: it runs VMs for the soak time, and stays healthy afterwards.
+// The test of a patched host: it runs VMs for the soak time, and stays healthy afterwards. Another
+// daemon only has to stay up.
 
 #include "cli/rollout/step.h"
 
@@ -11,6 +12,8 @@ Result<std::set<std::string>> list_former_vms(const RolloutStep& step, const v1:
 
 // Returns the host to service. `status` is its current one.
 void begin_soak(v1::RolloutHost& host, const v1::Host& status);
+// Only later crashes of the host and of its VMs count.
+void reset_crash_counts(v1::RolloutHost& host, const v1::Host& status);
 Result<> poll_soak(RolloutStep& step, v1::RolloutHost& host);
 
 // For a host that is done or unhealthy.

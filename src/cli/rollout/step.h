@@ -59,11 +59,26 @@ struct HostObservation {
   }
 };
 
+// What the rollout needs to know about all VMs of the cluster.
+struct VmSummary {
+  struct BridgeUse {
+    wire::BridgeRequirement requirement;
+    std::set<std::string> vm_names;
+  };
+
+  // By the serialized requirement.
+  std::map<std::string, BridgeUse> bridge_uses;
+  bool has_running_vm = false;
+  // Later steps reuse it for this long, which is proportional to the cost of listing the VMs.
+  Duration remaining_lifetime = 0s;
+};
+
 // What a runner keeps between its steps.
 struct Observations {
   std::map<std::string, HostObservation> hosts;
   // Until then, the reason for not admitting a host is assumed to hold.
   std::chrono::steady_clock::time_point next_admission_time;
+  std::optional<VmSummary> vm_summary;
 };
 
 struct ResolvedMachine {
@@ -83,22 +98,28 @@ struct RolloutStep {
   // The time since the previous step, on a monotonic clock, without outages of the controller.
   Duration elapsed_duration;
 
-  // A host that was deleted appears as down.
+  // By RolloutHost.name. A node that was deleted appears as down.
   std::map<std::string, v1::Host> reported_hosts;
   ProcessTable processes;
   std::optional<v1::ClusterStatus> cluster_status;
-  std::optional<v1::VmList> vms;
+  // By host name.
+  std::map<std::string, v1::VmList> host_vms;
   std::optional<v1::StorageServerList> storage_servers;
   // By HOST:PORT.
   std::map<std::string, ResolvedMachine> resolved_machines;
+  std::optional<std::set<std::string>> failed_zones;
 
   HostObservation& get_observation(const v1::RolloutHost& host) { return observations.hosts[host.name()]; }
   Result<const v1::ClusterStatus*> fetch_cluster_status();
-  Result<const v1::VmList*> fetch_vms();
+  Result<const VmSummary*> fetch_vm_summary();
+  Result<const v1::VmList*> fetch_host_vms(const std::string& host_name);
   Result<const v1::StorageServerList*> fetch_storage_servers();
-  // Asks the host itself.
-  Result<v1::Host> fetch_host(const v1::RolloutHost& host) const;
+  // Asks the host itself. For another daemon, it returns the entry of reported_hosts.
+  Result<v1::Host> fetch_host(const v1::RolloutHost& host);
 };
+
+// Every error is kUnavailable, because a failure of etcd must delay the step, and not fail a host.
+Result<v1::ClusterStatus> fetch_status_for_step(const client::ApiClient& client);
 
 void end_attempt(v1::RolloutHost& host, v1::RolloutHostState state, const std::string& reason);
 void fail_host(v1::RolloutHost& host, const std::string& reason);
@@ -106,7 +127,14 @@ void fail_retry(v1::RolloutHost& host, const std::string& reason);
 // Ends an attempt whose command has not run. A host that had failed before does not return to service.
 void abandon_attempt(v1::RolloutHost& host, v1::RolloutHostState state, const std::string& reason);
 
-// Returns why a host's report is not that of a healthy host, or an empty string.
-std::string describe_unhealthy_host(const v1::Host& host);
+// Returns "ROLE/NAME".
+std::string format_node(const v1::Node& node);
+// Returns the storage servers, controllers and etcd members by RolloutHost.name, each in the form of a host.
+std::map<std::string, v1::Host> list_daemons(const v1::ClusterStatus& status);
+// Such as "handoff-host".
+std::string get_program_name(const v1::RolloutHost& host);
+// Returns why `status` is not that of a healthy node, or an empty string.
+std::string describe_unhealthy_host(const v1::RolloutHost& host, const v1::Host& status);
+bool is_running(const v1::Vm& vm);
 
 }  // namespace handoff::rollout

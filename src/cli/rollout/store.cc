@@ -4,7 +4,6 @@
 
 #include <charconv>
 
-#include "cli/client/name_order.h"
 #include "cli/client/wall_time.h"
 #include "cli/rollout/record.h"
 
@@ -81,25 +80,6 @@ Result<v1::Rollout> update_rollout(const client::ApiClient& client, const std::s
       return saved;
     }
   }
-}
-
-Result<std::vector<std::string>> select_hosts(const client::ApiClient& client,
-                                              const v1::DrainRequest& request) {
-  v1::DrainRequest selection = request;
-  if (request.hosts().empty() && request.selector().empty()) {
-    ASSIGN_OR_RETURN(const v1::HostList list, client.list_all(client::kListHosts));
-    for (const v1::Host& host : list.hosts()) {
-      selection.add_hosts(host.name());
-    }
-  }
-  // The dry run resolves the selector and validates the options.
-  ASSIGN_OR_RETURN(const v1::DrainPlan plan, client.call(client::kPlanDrain, selection));
-  std::vector<std::string> names;
-  for (const v1::DrainHost& host : plan.hosts()) {
-    names.push_back(host.name());
-  }
-  std::ranges::sort(names, client::NaturalOrder());
-  return names;
 }
 
 Result<v1::Rollout> find_or_create_rollout(const client::ApiClient& client, v1::Rollout rollout) {

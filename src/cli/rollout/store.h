@@ -20,10 +20,6 @@ Result<v1::Rollout> save_rollout(const client::ApiClient& client, const v1::Roll
 Result<v1::Rollout> update_rollout(const client::ApiClient& client, const std::string& name,
                                    const std::function<Result<>(v1::Rollout&)>& modify);
 
-// Returns the hosts that `request` names or selects, or all hosts if it has neither names nor a selector.
-Result<std::vector<std::string>> select_hosts(const client::ApiClient& client,
-                                              const v1::DrainRequest& request);
-
 // Names and stores `rollout`. If one that is not closed has the same command and hosts, it is returned
 // instead, so that repeating a command line reboots no host twice. Any other overlap of hosts is refused.
 Result<v1::Rollout> find_or_create_rollout(const client::ApiClient& client, v1::Rollout rollout);

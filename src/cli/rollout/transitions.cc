@@ -6,6 +6,7 @@
 #include "cli/rollout/quorum_check.h"
 #include "cli/rollout/record.h"
 #include "cli/rollout/soak.h"
+#include "cli/rollout/zone_loss.h"
 
 namespace handoff::rollout {
 namespace {
@@ -43,6 +44,17 @@ Result<> start_drain(RolloutStep& step, v1::RolloutHost& host) {
   return {};
 }
 
+// Each host returns empty, so a VM that is too large for the free memory of any host fits later.
+bool may_gain_capacity(const v1::Rollout& rollout, const v1::DrainHost& host) {
+  const auto is_untried = [](const v1::RolloutHost& other) {
+    return other.state() == v1::ROLLOUT_HOST_STATE_PENDING && !other.is_deferred();
+  };
+  return std::ranges::any_of(rollout.hosts(), is_untried) &&
+         std::ranges::all_of(host.blockers(), [](const v1::Blocker& blocker) {
+           return blocker.reason().find("no destination host has capacity") != std::string::npos;
+         });
+}
+
 Result<> poll_drain(RolloutStep& step, v1::RolloutHost& host) {
   const v1::OperationRequest request = client::make_operation_request(host.drain_id());
   const Result<v1::Drain> drain = step.client.call(client::kGetDrain, request);
@@ -71,9 +83,16 @@ Result<> poll_drain(RolloutStep& step, v1::RolloutHost& host) {
   if (drain->hosts(0).is_safe_to_reboot() || !stop_reason.empty()) {
     return prepare_command(step, host);
   }
-  const bool should_defer = drain->state() == v1::DRAIN_STATE_INCOMPLETE &&
-                            has_only_vm_blockers(drain->hosts(0)) && observation.has_shared_capacity &&
-                            !host.is_deferred();
+  // The outage may have stopped the host, or have taken the capacity for its VMs.
+  ASSIGN_OR_RETURN(const std::string zone_loss, describe_lost_zone(step));
+  if (!zone_loss.empty()) {
+    abandon_attempt(host, v1::ROLLOUT_HOST_STATE_PENDING, zone_loss);
+    return {};
+  }
+  const bool should_defer =
+      drain->state() == v1::DRAIN_STATE_INCOMPLETE && has_only_vm_blockers(drain->hosts(0)) &&
+      (observation.has_shared_capacity || may_gain_capacity(step.rollout, drain->hosts(0))) &&
+      !host.is_deferred();
   host.set_is_deferred(should_defer);
   abandon_attempt(host, should_defer ? v1::ROLLOUT_HOST_STATE_PENDING : v1::ROLLOUT_HOST_STATE_BLOCKED,
                   blocker);
@@ -81,22 +100,31 @@ Result<> poll_drain(RolloutStep& step, v1::RolloutHost& host) {
 }
 
 Result<> advance_patched_host(RolloutStep& step, v1::RolloutHost& host) {
+  Result<> (*advance)(RolloutStep&, v1::RolloutHost&) = nullptr;
   switch (host.state()) {
     case v1::ROLLOUT_HOST_STATE_WAITING_FOR_HEALTH:
-      return poll_health(step, host);
+      advance = poll_health;
+      break;
     case v1::ROLLOUT_HOST_STATE_SOAKING:
-      return poll_soak(step, host);
+      advance = poll_soak;
+      break;
     case v1::ROLLOUT_HOST_STATE_DONE:
     case v1::ROLLOUT_HOST_STATE_UNHEALTHY:
-      return monitor_done_host(step, host);
+      advance = monitor_done_host;
+      break;
     default:
       return {};
   }
+  ASSIGN_OR_RETURN(const bool is_waiting, wait_for_zone(step, host));
+  return is_waiting ? Result<>() : advance(step, host);
 }
 
 Result<> advance_unpatched_host(RolloutStep& step, v1::RolloutHost& host) {
   switch (host.state()) {
     case v1::ROLLOUT_HOST_STATE_DRAINING:
+      if (is_daemon(host)) {
+        return prepare_command(step, host);
+      }
       return host.drain_id() == 0 ? start_drain(step, host) : poll_drain(step, host);
     case v1::ROLLOUT_HOST_STATE_EXECUTING:
       return advance_command(step, host);
@@ -127,12 +155,31 @@ void update_observation(RolloutStep& step, const v1::RolloutHost& host) {
   }
 }
 
+Result<> observe_daemons(RolloutStep& step) {
+  ASSIGN_OR_RETURN(const v1::ClusterStatus* const status, step.fetch_cluster_status());
+  step.reported_hosts.merge(list_daemons(*status));
+  for (v1::RolloutHost& host : *step.rollout.mutable_hosts()) {
+    if (is_daemon(host) && is_out_of_service(host) &&
+        step.reported_hosts[host.name()].state() == v1::NODE_STATE_DOWN) {
+      host.set_was_down(true);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> advance_hosts(RolloutStep& step) {
-  ASSIGN_OR_RETURN(const v1::HostList list, step.client.list_all(client::kListHosts));
-  for (const v1::Host& host : list.hosts()) {
-    step.reported_hosts[host.name()] = host;
+  ASSIGN_OR_RETURN(v1::HostList list, step.client.list_all(client::kListHosts));
+  for (v1::Host& host : *list.mutable_hosts()) {
+    step.reported_hosts[host.name()].Swap(&host);
+  }
+  if (std::ranges::any_of(step.rollout.hosts(), is_daemon)) {
+    RETURN_IF_ERROR(observe_daemons(step));
+  }
+  if (auto& summary = step.observations.vm_summary;
+      summary && (summary->remaining_lifetime -= step.elapsed_duration) <= 0s) {
+    summary.reset();
   }
   for (const v1::RolloutHost& host : step.rollout.hosts()) {
     update_observation(step, host);
