@@ -55,6 +55,8 @@ Result<CommandLine> parse_command_line(int argc, const char* const* argv, const 
   parser.set_version_flag("--version", definition.program_name + " " + get_software_version() + "\n");
   CLI::Option* config_flag = parser.add_option("--config")->type_name("FILE");
   config_flag->description("TOML file of these options, with '_' for '-'; flags take precedence");
+  const CLI::Option* check_flag =
+      parser.add_flag("--check-config")->description("Validate the options and exit");
   declare_flags(parser, option_set);
   try {
     parser.parse(argc, argv);
@@ -71,6 +73,9 @@ Result<CommandLine> parse_command_line(int argc, const char* const* argv, const 
   }
   RETURN_IF_ERROR(apply_flags(parser, option_set));
   RETURN_IF_ERROR(finish_common_options(options));
+  if (check_flag->count() > 0) {
+    return CommandLine{"The options are valid.\n"};
+  }
   return CommandLine{.options = std::move(options)};
 }
 

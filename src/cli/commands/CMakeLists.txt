@@ -1,3 +1,3 @@
-handoff_add_library(handoff_cli_commands handoff_cli_framework handoff_cluster handoff_workload_driver)
+handoff_add_library(handoff_cli_commands handoff_cli_framework handoff_cluster handoff_doctor handoff_workload_driver)
 find_package(absl REQUIRED)
 target_link_libraries(handoff_cli_commands PRIVATE absl::time)

@@ -15,6 +15,7 @@ CommandGroup make_cluster_commands();
 CommandGroup make_command_commands();
 CommandGroup make_completion_commands();
 CommandGroup make_disk_commands();
+CommandGroup make_doctor_commands();
 CommandGroup make_drain_commands();
 CommandGroup make_host_commands();
 CommandGroup make_image_commands();

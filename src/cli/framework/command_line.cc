@@ -71,12 +71,19 @@ size_t skip_global_options(std::span<const char* const> arguments, size_t index)
 void insert_default_verb(const std::vector<CommandGroup>& groups, std::vector<const char*>& arguments) {
   const size_t noun_index = skip_global_options(arguments, 1);
   const size_t verb_index = skip_global_options(arguments, noun_index + 1);
-  if (verb_index >= arguments.size()) {
+  if (noun_index >= arguments.size()) {
     return;
   }
-  const std::string_view word = arguments[verb_index];
+  const bool has_word = verb_index < arguments.size();
+  const std::string_view word = has_word ? arguments[verb_index] : "";
   const auto group = std::ranges::find(groups, std::string_view(arguments[noun_index]), &CommandGroup::noun);
   if (group == groups.end() || !group->has_default_command || word == "--help") {
+    return;
+  }
+  if (!has_word) {
+    if (group->commands.size() == 1) {
+      arguments.insert(arguments.begin() + noun_index + 1, group->commands.front().verb.c_str());
+    }
     return;
   }
   const auto is_verb = [&](const Command& command) {

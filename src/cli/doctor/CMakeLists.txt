@@ -1,0 +1,1 @@
+handoff_add_library(handoff_doctor handoff_config handoff_process handoff_protocol handoff_rpc handoff_runtime)
