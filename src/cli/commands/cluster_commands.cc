@@ -4,6 +4,7 @@
 #include "cli/commands/cluster_status.h"
 #include "cli/commands/command_groups.h"
 #include "cli/commands/file_transfer.h"
+#include "cli/commands/site_commands.h"
 #include "cli/framework/interrupt.h"
 #include "cli/local_cluster/local_cluster.h"
 
@@ -173,11 +174,13 @@ CommandGroup make_cluster_commands() {
                         "when a node\n"
                         "next starts; KEY= removes one."},
               {.verb = "status",
-               .help = "Show nodes, capacity and replica health",
+               .help = "Show a verdict, the nodes with their versions, capacity and replica health",
                .parameters = {directory},
                .examples = {"", "--dir /tmp/demo"},
                .run = show_status,
                .aliases = {"list", "show"}},
+              make_shutdown_command(),
+              make_cold_start_command(),
               {.verb = "delete-unrecorded",
                .help = "Close the groups and delete the logs that have no record in the catalog",
                .parameters = {{"--id", make_integer_type(1, UINT64_MAX),

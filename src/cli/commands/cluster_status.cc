@@ -2,6 +2,7 @@
 
 #include "cli/client/api_client.h"
 #include "cli/client/private_directory.h"
+#include "cli/commands/cluster_verdict.h"
 #include "cli/local_cluster/local_cluster.h"
 #include "protocol/enum_names.h"
 
@@ -76,26 +77,62 @@ Output combine_status(const std::vector<cluster::Node>& nodes, Result<v1::Cluste
   return output;
 }
 
+// The processes of a local cluster show a failure before the controller does, and show a controller's at all.
+Verdict judge_local_cluster(const std::vector<cluster::Node>& nodes, Result<v1::ClusterStatus> status) {
+  if (!status) {
+    return {Severity::kCritical, {"no controller answers: " + status.error().message}};
+  }
+  for (const cluster::Node& node : nodes) {
+    auto& reports = *status->mutable_nodes();
+    const auto found = std::find_if(reports.begin(), reports.end(),
+                                    [&](const v1::Node& report) { return report.name() == node.name; });
+    if (found == reports.end() || !node.pid || node.is_frozen) {
+      v1::Node& report = found == reports.end() ? *reports.Add() : *found;
+      report.set_name(node.name);
+      report.set_role(std::string(get_role_name(node.role)));
+      report.set_state(v1::NODE_STATE_DOWN);
+    }
+  }
+  return judge_cluster(*status, /*is_local_cluster=*/true);
+}
+
+// The text begins with the verdict, whose problems include the warnings.
+Output add_verdict(Output output, const Verdict& verdict) {
+  std::string text = fmt::format(
+      "The cluster is {}{}\n",
+      verdict.severity == Severity::kWarning ? "healthy, with warnings" : get_severity_name(verdict.severity),
+      verdict.problems.empty() ? "." : ":");
+  for (const std::string& problem : verdict.problems) {
+    text += fmt::format("  - {}\n", problem);
+  }
+  text += "\n" + output.hide_in_text({"warnings", "controller_error"}).format_text();
+  return output.set_field("verdict", get_severity_name(verdict.severity))
+      .set_field("problems", verdict.problems)
+      .set_text(text);
+}
+
 }  // namespace
 
 Result<Output> get_cluster_status(client::ClientConfig config) {
-  Columns columns{{"NAME", "name"},         {"ROLE", "role"},
-                  {"STATE", "state"},       {"ZONE", "zone"},
-                  {"LEADER", "is_leader"},  {"ADDRESS", "address"},
-                  {"PLATFORM", "platform"}, {"CERTIFICATE EXPIRES", "certificate_expiry_time"},
-                  {"REASON", "reason"}};
+  Columns columns{
+      {"NAME", "name"},       {"ROLE", "role"},         {"STATE", "state"},
+      {"ZONE", "zone"},       {"LEADER", "is_leader"},  {"VERSION", "version"},
+      {"ADDRESS", "address"}, {"PLATFORM", "platform"}, {"CERTIFICATE EXPIRES", "certificate_expiry_time"},
+      {"REASON", "reason"}};
   if (!cluster::is_existing_path(config.local_cluster_directory)) {
     ASSIGN_OR_RETURN(const v1::ClusterStatus status, query_controller(config, std::nullopt));
-    return Output(status).set_columns("nodes", columns);
+    return add_verdict(Output(status).set_columns("nodes", columns),
+                       judge_cluster(status, /*is_local_cluster=*/false));
   }
   ASSIGN_OR_RETURN(const auto local_cluster, cluster::LocalCluster::open(config.local_cluster_directory));
   ASSIGN_OR_RETURN(const std::vector<cluster::Node> nodes, local_cluster.list_nodes());
   config.failover_timeout = std::min(config.failover_timeout, kLocalStatusTimeout);
   const Result<> control_plane = check_control_plane_runs(nodes);
   columns.insert(columns.end() - 1, {"PID", "pid"});
-  return combine_status(nodes, control_plane ? query_controller(config, kLocalStatusTimeout)
-                                             : Failure(control_plane.error()))
-      .set_columns("nodes", columns);
+  const Result<v1::ClusterStatus> status =
+      control_plane ? query_controller(config, kLocalStatusTimeout) : Failure(control_plane.error());
+  return add_verdict(combine_status(nodes, status).set_columns("nodes", columns),
+                     judge_local_cluster(nodes, status));
 }
 
 }  // namespace handoff::cli

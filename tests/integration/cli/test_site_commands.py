@@ -1,0 +1,80 @@
+"""The verdict of `cluster status`, and a site's shutdown and cold start."""
+
+from harness.cluster import remove_boot_records
+from harness.polling import wait_until
+from harness.qemu import QemuGuest, boot_sector, start_qemu_cluster
+
+
+def get_vm_states(cluster):
+    return {vm["name"]: vm["state"] for vm in cluster.run_json("vm", "list")["vms"]}
+
+
+def wait_for_verdict(cluster, expected_verdict):
+    """Returns the problems."""
+    def find_status():
+        status = cluster.run_json("cluster", "status")
+        return status["verdict"] == expected_verdict and status
+
+    return wait_until(find_status, f"the cluster is {expected_verdict}")["problems"]
+
+
+def test_status_begins_with_a_verdict_and_has_the_versions(make_cluster):
+    cluster = make_cluster().start("--hosts", 1)
+    cluster.create_workload_vm("web")
+    assert wait_for_verdict(cluster, "healthy") == []
+    assert cluster.run_text("cluster", "status").stdout.startswith("The cluster is healthy.\n")
+    version = cluster.run_json("--version")["version"]
+    assert {node["version"] for node in cluster.get_nodes().values() if node["role"] != "etcd"} == {version}
+
+    cluster.kill_nodes("storage-2")
+    assert "storage down: storage-2" in wait_for_verdict(cluster, "degraded")
+    cluster.kill_nodes("host-0")
+    assert wait_for_verdict(cluster, "critical")[0] == "VMs that should run and are not served: 1"
+    cluster.kill_nodes("controller-0")
+    assert "critical:\n  - no controller answers" in cluster.run_text("cluster", "status").stdout
+
+
+def test_a_site_starts_the_vms_that_ran_although_a_server_stays_down(make_cluster):
+    guest = QemuGuest(start_qemu_cluster(make_cluster()), power_off=1)
+    cluster = guest.cluster
+    synced_version = guest.wait_for_progress()["synced_version"]
+    for name in ["load", "parked"]:
+        cluster.create_workload_vm(name, requests_per_second=50)
+    cluster.run_json("vm", "stop", "parked")
+    cluster.attach_new_disk("data")
+
+    assert "--yes" in cluster.expect_error("cluster", "shutdown", exit_code=2)
+    result = cluster.run_json("cluster", "shutdown", "--yes", exit_code=1)
+    assert [entry["name"] for entry in result["remaining"]] == ["data"]
+    result = cluster.run_json("cluster", "shutdown", "--yes", "--force")
+    assert (result["marked_vm_count"], result["forced_vms"], result["detached_disks"]) == (2, [], ["data"])
+
+    cluster.run_json("cluster", "kill", *cluster.get_nodes())
+    remove_boot_records(cluster)
+    cluster.start()
+    cluster.kill_nodes("storage-2")
+    assert set(get_vm_states(cluster).values()) == {"stopped"}
+    assert "VMs that wait for 'handoff cluster start': 2" in cluster.run_json("cluster", "status")["problems"]
+    assert cluster.run_json("cluster", "start", "--timeout", "1s")["started_vm_count"] == 2
+    assert get_vm_states(cluster) == {"linux": "running", "load": "running", "parked": "stopped"}
+    assert guest.wait_for_boot()["recovered_version"] >= synced_version
+
+    cluster.run_json("vm", "stop", "load")
+    assert cluster.run_json("cluster", "start", "--timeout", "1s")["started_vm_count"] == 0
+    assert cluster.check_history()["boot_count"] == 3
+
+
+def test_a_guest_that_cannot_boot_says_so_and_is_stopped_only_by_force(make_cluster):
+    cluster = start_qemu_cluster(make_cluster())
+    # The first sector of a UEFI-only disk has a partition table, and no code.
+    boot_sector(cluster, bytes(446) + b"\xee" * 64 + b"\x55\xaa")
+    output = wait_until(lambda: cluster.run_json("vm", "console", "vm")["output"], "the console has output")
+    assert "no disk has BIOS boot code" in output
+
+    assert "do not power off" in cluster.run_json("cluster", "shutdown", "--yes", "--timeout", "1s",
+                                                  exit_code=1)["error"]["message"]
+    assert get_vm_states(cluster) == {"vm": "running"}
+    assert cluster.run_json("cluster", "shutdown", "--yes", "--timeout", 0, "--force")["forced_vms"] == ["vm"]
+    cluster.run_json("cluster", "start", "--forget")
+    assert cluster.run_json("cluster", "start")["started_vm_count"] == 0
+    assert get_vm_states(cluster) == {"vm": "stopped"}
