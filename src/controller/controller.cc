@@ -1,16 +1,14 @@
 #include "controller/controller.h"
 
+#include "api/controller_hint.h"
 #include "base/common/log.h"
 #include "base/common/names.h"
-#include "base/io/cross_shard.h"
 #include "base/io/race.h"
 #include "controller/handlers/alert_metrics.h"
 #include "controller/handlers/cluster_summary.h"
+#include "controller/handlers/report_handlers.h"
 #include "controller/state/confirmation.h"
 #include "controller/term/term.h"
-#include "protocol/catalog_ids.h"
-#include "protocol/catalog_witness.h"
-#include "protocol/cluster_id.h"
 #include "protocol/methods/external_migration_methods.h"
 #include "protocol/methods/report_methods.h"
 
@@ -21,6 +19,12 @@ constexpr Duration kCampaignRetryInterval = 250ms;
 // A new leader refuses API calls until every known node has reported, but no longer than this.
 constexpr Duration kFirstReportTimeout = 2 * wire::kReportInterval + 500ms;
 constexpr Duration kFirstReportCheckInterval = 20ms;
+// A leader that loads its records holds a report for this long, which is below the timeouts of all reports.
+constexpr Duration kTermStartTimeout = 400ms;
+// A leader with preloaded records waits this long for the catalog's log before it answers reports. A replay
+// after that costs a whole load.
+constexpr Duration kEarlyOpenTimeout = 500ms;
+constexpr Duration kEarlyOpenCheckInterval = 2ms;
 // An API call waits this long for the catalog, which covers its creation in a new cluster.
 constexpr Duration kAccessTimeout = 5s;
 constexpr Duration kAccessCheckInterval = 50ms;
@@ -31,76 +35,6 @@ Result<> check_reporter(const std::optional<PeerIdentity>& peer, const std::stri
                       quote_text(peer->name), quote_text(reported_name));
   }
   return {};
-}
-
-// Removes the witness from `status`, because it is no part of the node's record. Only a storage server can
-// tell an empty etcd which cluster it belongs to.
-template <typename Status>
-void take_catalog_witness(LeadershipTerm& term, Status& status) {
-  const uint64_t cluster_id = term.inventory.cluster.cluster_id();
-  if (cluster_id == 0 ? std::same_as<Status, wire::StorageStatus>
-                      : status.catalog().layout().log_id() == wire::get_catalog_log_id(cluster_id)) {
-    term.catalog.record_witness(status.catalog());
-  }
-  status.clear_catalog();
-}
-
-// A layout whose log has no records yet may never become the catalog.
-void add_catalog_witness(const LeadershipTerm& term, auto& response) {
-  if (term.catalog.is_known_to_exist()) {
-    *response.mutable_catalog() = term.catalog.get_witness();
-  }
-}
-
-Task<Result<wire::HostReportResponse>> handle_host_report(LeadershipTerm& term, wire::HostStatus status) {
-  if (wire::has_catalog_layout(status.catalog())) {
-    term.inventory.host_catalog_expiry_time = get_time() + term.context.options.node_timeout;
-  }
-  take_catalog_witness(term, status);
-  term.storage_registry.record_witnesses(status.witnesses());
-  term.migrations.cancel_ended_migrations(status);
-  term.vm_history.record_io_waits(status);
-  CO_ASSIGN_OR_RETURN(auto response, co_await term.host_registry.handle_report(std::move(status)));
-  if (term.catalog.is_outdated()) {
-    response.clear_confirmed_group_ids();
-  }
-  add_catalog_witness(term, response);
-  co_return std::move(response);
-}
-
-Task<Result<wire::StorageReportResponse>> handle_storage_report(LeadershipTerm& term,
-                                                                wire::StorageStatus status) {
-  term.run_leases.record_storage_report(status);
-  // A server of version 0.2 adds the cordons of all hosts, which can exceed the size limit of a record.
-  status.DiscardUnknownFields();
-  take_catalog_witness(term, status);
-  const ClusterId cluster_id{status.cluster_id()};
-  const bool adopts_cluster_id = cluster_id == 0;
-  const ServerId server_id{status.server().server_id()};
-  CO_ASSIGN_OR_RETURN(auto response, co_await term.storage_registry.handle_report(std::move(status)));
-  if (!wire::check_cluster_id("the server", cluster_id, ClusterId(response.cluster_id()))) {
-    co_return std::move(response);
-  }
-  Inventory& inventory = term.inventory;
-  term.catalog.get_witness_cache().copy_witnesses(server_id, *response.mutable_witnesses());
-  term.catalog.update_server(inventory.servers.at(server_id).get_descriptor());
-  const bool needs_sync = adopts_cluster_id || response.is_quarantined() ||
-                          !response.releasable_server_ids().empty() ||
-                          !response.releasable_directories().empty();
-  // The server acts irreversibly on these fields, and gets them again with its next report.
-  if (!co_await inventory.try_sync(needs_sync ? inventory.get_batch_count() : 0)) {
-    response.clear_releasable_server_ids();
-    response.clear_releasable_directories();
-    // A recovery of the catalog may need that shard as a new member.
-    if (!term.catalog.get_declared_server_ids().contains(server_id)) {
-      response.clear_resettable_shard_indexes();
-    }
-    if (adopts_cluster_id && inventory.has_unsynced_cluster_id) {
-      response.clear_cluster_id();
-    }
-  }
-  add_catalog_witness(term, response);
-  co_return std::move(response);
 }
 
 Task<> cache_witnesses_while_read_only(LeadershipTerm& term) {
@@ -129,37 +63,67 @@ bool have_all_nodes_reported(const Inventory& inventory) {
 
 }  // namespace
 
-// The term's scope owns the task, so that the end of the term cancels it before it destroys the components.
+// The end of the term cancels the task before it destroys the components.
 template <typename Function>
 std::invoke_result_t<Function&, LeadershipTerm&> Controller::run_in_term(Function function) {
   if (term_ == nullptr) {
     co_return make_standby_error();
   }
-  const std::weak_ptr<TaskScope> scope = term_->calls;
-  auto result = co_await run_on_shard(runtime_, runtime_, scope,
-                                      std::bind_front(std::move(function), std::ref(*term_)));
-  if (!result && scope.expired()) {
+  std::optional<decltype(function(*term_).await_resume())> result;
+  TermCall call;
+  term_->calls.push_back(call);
+  call.scope.spawn([&, &term = *term_]() -> Task<> {
+    result.emplace(co_await function(term));
+    call.ended.notify_all();
+  });
+  co_await call.ended.wait();
+  if (!result) {
     co_return make_standby_error();
   }
-  co_return result;
+  co_return std::move(*result);
 }
 
-Controller::Controller(Runtime& runtime, MetadataStore& store, ControllerOptions options)
-    : runtime_(runtime), store_(store), options_(std::move(options)), server_(runtime) {
-  using HostReply = rpc::Reply<wire::HostReportResponse>;
-  server_.register_handler(
-      wire::kReportHost, [this](rpc::Call<wire::HostStatus> call) -> Task<Result<HostReply>> {
-        CO_RETURN_IF_ERROR(check_reporter(call.peer, call.message.name()));
-        CO_ASSIGN_OR_RETURN(
-            auto response,
-            co_await run_in_term([status = std::move(call.message)](LeadershipTerm& term) mutable {
-              return handle_host_report(term, std::move(status));
-            }));
-        if (!election_->is_lease_valid()) {
-          response.clear_run_lease_ns();
-        }
-        co_return HostReply{std::move(response)};
-      });
+// Without a valid lease, another controller may lead. The report still shows that its node is alive.
+template <typename Status, typename Response>
+Task<Result<rpc::Reply<Response>>> Controller::serve_report(
+    Task<Result<Response>> (*handle_report)(LeadershipTerm&, Status), Status status) {
+  if (is_leader_ && term_ == nullptr) {
+    co_await term_started_.wait_until(get_time() + kTermStartTimeout);
+  }
+  CO_ASSIGN_OR_RETURN(Response response, co_await run_in_term([&](LeadershipTerm& term) {
+                        return handle_report(term, std::move(status));
+                      }));
+  if (!election_->is_lease_valid()) {
+    co_return make_standby_error();
+  }
+  response.mutable_controller_addresses()->Assign(directory_.get_addresses().begin(),
+                                                  directory_.get_addresses().end());
+  co_return rpc::Reply<Response>{std::move(response)};
+}
+
+Controller::Controller(Runtime& runtime, MetadataStore& store, ControllerOptions options,
+                       LeaseRunner lease_runner)
+    : runtime_(runtime),
+      store_(store),
+      options_(std::move(options)),
+      lease_runner_(std::move(lease_runner)),
+      server_(runtime) {
+  for (const auto& method : {wire::kReportHost, wire::kReportHostDifference}) {
+    server_.register_handler(
+        method,
+        [this](rpc::Call<wire::HostStatus> call) -> Task<Result<rpc::Reply<wire::HostReportResponse>>> {
+          CO_RETURN_IF_ERROR(check_reporter(call.peer, call.message.name()));
+          co_return co_await serve_report(handle_host_report, std::move(call.message));
+        });
+  }
+  using ListReply = rpc::Reply<wire::ListControllersResponse>;
+  server_.register_handler(wire::kListControllers,
+                           [this](rpc::Call<wire::Empty> /*call*/) -> Task<Result<ListReply>> {
+                             ListReply reply;
+                             reply.message.mutable_controller_addresses()->Assign(
+                                 directory_.get_addresses().begin(), directory_.get_addresses().end());
+                             co_return reply;
+                           });
   server_.register_handler(wire::kGetClusterId, [this](const rpc::Call<wire::Empty>& /*call*/) {
     return run_in_term([](LeadershipTerm& term) -> Task<Result<rpc::Reply<wire::GetClusterIdResponse>>> {
       rpc::Reply<wire::GetClusterIdResponse> reply;
@@ -182,18 +146,18 @@ Controller::Controller(Runtime& runtime, MetadataStore& store, ControllerOptions
   server_.register_handler(
       wire::kReportStorage, [this](rpc::Call<wire::StorageStatus> call) -> Task<Result<StorageReply>> {
         CO_RETURN_IF_ERROR(check_reporter(call.peer, call.message.server().name()));
-        CO_ASSIGN_OR_RETURN(
-            auto response,
-            co_await run_in_term([status = std::move(call.message)](LeadershipTerm& term) mutable {
-              return handle_storage_report(term, std::move(status));
-            }));
-        response.set_max_run_lease_ns(std::max(options_.node_timeout, options_.host_restart_timeout).count());
-        co_return StorageReply{std::move(response)};
+        CO_ASSIGN_OR_RETURN(StorageReply reply,
+                            co_await serve_report(handle_storage_report, std::move(call.message)));
+        reply.message.set_max_run_lease_ns(
+            std::max(options_.node_timeout, options_.host_restart_timeout).count());
+        co_return std::move(reply);
       });
 }
 
-void Controller::start(std::string advertised_address) {
-  campaign_.spawn(campaign_forever(std::move(advertised_address)));
+void Controller::start(std::string advertised_address, const std::string& api_address) {
+  directory_.start_polling();
+  Entry registration = ControllerDirectory::make_registration(options_.name, advertised_address, api_address);
+  campaign_.spawn(campaign_forever(std::move(advertised_address), std::move(registration)));
 }
 
 Task<> Controller::stop() {
@@ -204,12 +168,15 @@ Task<> Controller::stop() {
 }
 
 Failure Controller::make_standby_error() const {
-  return make_error(ErrorCode::kUnavailable, "controller {} is {}", options_.name,
-                    term_ == nullptr ? "not the leader" : "taking over the leadership");
+  const char* const state = !is_leader_                   ? "not the leader"
+                            : election_->is_lease_valid() ? "taking over the leadership"
+                                                          : "unable to renew its lease in etcd";
+  return make_error(ErrorCode::kUnavailable, "controller {} is {}{}", options_.name, state,
+                    api::format_controller_hint(directory_.get_api_addresses()));
 }
 
 Task<Result<>> Controller::handle_api_call(std::string method_name, std::shared_ptr<ApiStream> stream) {
-  if (!is_serving_) {
+  if (!is_serving()) {
     co_return make_standby_error();
   }
   const TimePoint deadline = get_time() + kAccessTimeout;
@@ -219,6 +186,10 @@ Task<Result<>> Controller::handle_api_call(std::string method_name, std::shared_
         [this, method_name, stream, is_dispatched](LeadershipTerm& term) -> Task<Result<>> {
           CO_RETURN_IF_ERROR(co_await check_access(term, get_method_access(method_name)));
           *is_dispatched = true;
+          // The work that a command starts must not compete with the commits and the queries.
+          if (get_method_access(method_name) == Access::kCommand) {
+            set_task_priority(TaskPriority::kNormal);
+          }
           co_return co_await router_.dispatch_call(term, method_name, *stream);
         });
     if (*is_dispatched || !is_leader_ || get_time() >= deadline) {
@@ -229,7 +200,7 @@ Task<Result<>> Controller::handle_api_call(std::string method_name, std::shared_
 }
 
 Task<Result<>> Controller::check_access(LeadershipTerm& term, Access access) const {
-  if (!is_serving_) {
+  if (!is_serving()) {
     co_return make_standby_error();
   }
   if (access == Access::kCommand) {
@@ -257,15 +228,23 @@ Task<Result<wire::MigrationStatus>> Controller::handle_external_migration(
   co_return std::move(status);
 }
 
-Task<> Controller::campaign_forever(std::string advertised_address) {
+Task<> Controller::campaign_forever(std::string advertised_address, Entry registration) {
   std::string previous_message;
+  std::unique_ptr<RecordFollower> follower;
   while (true) {
+    if (!follower) {
+      follower = std::make_unique<RecordFollower>(store_);
+    }
     election_.emplace(store_, options_.name, advertised_address, options_.process_description);
+    election_->add_registration(registration);
+    if (lease_runner_) {
+      election_->set_lease_runner(lease_runner_);
+    }
     Result<> result = co_await election_->acquire_leadership(term_count_ == 0);
     if (result) {
       ++term_count_;
       term_start_time_ = get_time();
-      result = co_await lead_until_deposed();
+      result = co_await lead_until_deposed(std::move(follower));
       options_.is_new_cluster = false;
     }
     if (std::exchange(previous_message, result.error().message) != result.error().message) {
@@ -276,7 +255,7 @@ Task<> Controller::campaign_forever(std::string advertised_address) {
   }
 }
 
-Task<Result<>> Controller::lead_until_deposed() {
+Task<Result<>> Controller::lead_until_deposed(std::unique_ptr<RecordFollower> follower) {
   is_leader_ = true;
   const ScopeExit end_leadership([this] { is_leader_ = false; });
   const auto mark_records = [this](const RecordMap& records) {
@@ -284,18 +263,57 @@ Task<Result<>> Controller::lead_until_deposed() {
   };
   Catalog catalog(runtime_, options_.name, *election_,
                   {Inventory::list_key_prefixes(), check_records, mark_records});
-  CO_RETURN_IF_ERROR(co_await catalog.load_cache(store_));
-  for (TimePoint load_start_time = term_start_time_;; load_start_time = get_time()) {
-    CO_RETURN_IF_ERROR(co_await run_term(catalog, load_start_time));
+  CO_ASSIGN_OR_RETURN(std::optional<RecordFollower::State> followed, co_await follower->take_state());
+  follower.reset();
+  std::unique_ptr<UnusedInventory> preloaded = followed ? std::move(followed->preloaded) : nullptr;
+  CO_RETURN_IF_ERROR(co_await catalog.load_cache(
+      store_, followed ? std::optional(std::move(followed->contents)) : std::nullopt));
+  TimePoint load_start_time = term_start_time_;
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await run_term(catalog, preloaded, load_start_time));
+    std::set<std::string> replaced_keys = catalog.take_replaced_keys();
+    if (!preloaded) {
+      load_start_time = get_time();
+    } else if (!co_await preloaded->update_records(catalog.get_records(), std::move(replaced_keys))) {
+      preloaded.reset();
+    }
   }
 }
 
-// Succeeds if the catalog has replaced the records on which the term was based.
-Task<Result<>> Controller::run_term(Catalog& catalog, TimePoint load_start_time) {
-  MetadataWriter writer;
-  Inventory inventory(writer);
-  CO_RETURN_IF_ERROR(co_await inventory.load_records(catalog.get_records()));
-  LeadershipTerm term(runtime_, options_, store_, *election_, catalog, writer, inventory);
+// Succeeds if the catalog has replaced the records. It leaves `preloaded` in place if no term has used that.
+Task<Result<>> Controller::run_term(Catalog& catalog, std::unique_ptr<UnusedInventory>& preloaded,
+                                    TimePoint load_start_time) {
+  std::unique_ptr<UnusedInventory> used = preloaded ? nullptr : std::make_unique<UnusedInventory>();
+  auto& [writer, inventory] = preloaded ? *preloaded : *used;
+  if (!preloaded) {
+    CO_RETURN_IF_ERROR(co_await inventory.preload_records(catalog.get_records()));
+  }
+  const Future<Result<>> outcome;
+  TaskScope catalog_run;
+  catalog_run.spawn([this, &catalog, &writer = writer, outcome]() -> Task<> {
+    // Every effect waits for a commit, which has dozens of steps.
+    set_task_priority(TaskPriority::kHigh);
+    const auto wait_until_deposed = [this]() -> Task<Result<>> {
+      co_return Failure(co_await election_->wait_until_lost());
+    };
+    outcome.set_value(co_await race_tasks(catalog.run(writer), wait_until_deposed()));
+  });
+  // In a wave, a leader mostly ends between the two commits of a transaction, which its successor then
+  // replays.
+  if (preloaded) {
+    for (const TimePoint deadline = get_time() + kEarlyOpenTimeout;
+         !outcome.is_ready() && !catalog.is_verified() && get_time() < deadline;) {
+      co_await sleep_for(kEarlyOpenCheckInterval);
+    }
+    if (outcome.is_ready() || catalog.has_replaced_keys()) {
+      co_return co_await outcome.wait();
+    }
+    used = std::move(preloaded);
+  }
+  CO_RETURN_IF_ERROR(co_await inventory.finish_loading(catalog.get_records()));
+  LeadershipTerm term(runtime_, options_, store_, directory_, *election_, catalog, writer, inventory);
+  catalog.restart_witness_timeout();
+  term_started_.notify_all();
   term_ = &term;
   writer_ = &writer;
   first_report_deadline_ = get_time() + kFirstReportTimeout;
@@ -311,14 +329,12 @@ Task<Result<>> Controller::run_term(Catalog& catalog, TimePoint load_start_time)
   TaskScope scope;
   scope.spawn(serve_after_first_reports());
   scope.spawn(cache_witnesses_while_read_only(term));
-  const auto wait_until_deposed = [this]() -> Task<Result<>> {
-    co_return Failure(co_await election_->wait_until_lost());
-  };
-  co_return co_await race_tasks(catalog.run(writer), wait_until_deposed());
+  co_return co_await outcome.wait();
 }
 
 // A new cluster has no catalog to wait for.
 Task<> Controller::serve_after_first_reports() {
+  set_task_priority(TaskPriority::kHigh);
   const auto is_ready = [this] {
     return have_all_nodes_reported(term_->inventory) &&
            (term_->catalog.is_verified() || term_->inventory.cluster.cluster_id() == 0);
@@ -326,6 +342,7 @@ Task<> Controller::serve_after_first_reports() {
   while (get_time() < first_report_deadline_ && !is_ready()) {
     co_await sleep_for(kFirstReportCheckInterval);
   }
+  set_task_priority(TaskPriority::kNormal);
   router_.resume_commands(*term_);
   is_serving_ = true;
 }

@@ -6,7 +6,10 @@
 #include "base/common/names.h"
 #include "base/common/version.h"
 #include "base/daemon/daemon.h"
+#include "base/daemon/heap.h"
+#include "base/io/sharded.h"
 #include "base/process/process_handle.h"
+#include "base/runtime/shard_group.h"
 #include "base/uring/socket_address.h"
 #include "controller/controller.h"
 #include "controller/etcd/etcd_store.h"
@@ -31,7 +34,17 @@ Result<std::string> describe_process(Runtime& runtime) {
   return node.SerializeAsString();
 }
 
-Task<Result<>> run_controller(const ProgramOptions& options, daemon::Context& context) {
+// A wildcard listens on the advertised host, among others.
+std::string get_advertised_api_address(const std::string& api_address,
+                                       const std::string& advertised_address) {
+  const bool is_wildcard = api_address.starts_with("0.0.0.0:") || api_address.starts_with("[::]:");
+  return is_wildcard ? advertised_address.substr(0, advertised_address.rfind(':')) +
+                           api_address.substr(api_address.rfind(':'))
+                     : api_address;
+}
+
+Task<Result<>> serve_until_shutdown(const ProgramOptions& options, daemon::Context& context,
+                                    LeaseRunner lease_runner) {
   const daemon::CommonOptions& common = context.get_options();
   Runtime& runtime = *context.get_runtimes().front();
   CO_ASSIGN_OR_RETURN(const auto store, connect_to_etcd(runtime, options.etcd_endpoints, common.tls));
@@ -41,12 +54,14 @@ Task<Result<>> run_controller(const ProgramOptions& options, daemon::Context& co
   controller_options.get_certificate_expiry_time_ns = [&context] {
     return context.get_certificate_expiry_time_ns();
   };
-  Controller controller(runtime, *store, controller_options);
+  Controller controller(runtime, *store, controller_options, std::move(lease_runner));
   CO_ASSIGN_OR_RETURN(const std::string address, controller.listen(common.listen_address));
   CO_ASSIGN_OR_RETURN(const auto api_server,
                       start_api_server(runtime, options.api_address, common.tls,
                                        std::bind_front(&Controller::handle_api_call, &controller)));
-  controller.start(context.get_advertised_address(address));
+  const std::string advertised_address = context.get_advertised_address(address);
+  controller.start(advertised_address,
+                   get_advertised_api_address(api_server->get_address(), advertised_address));
   context.set_metrics_collector(
       [&controller]() -> Task<MetricsSnapshot> { co_return controller.collect_metrics(); });
   log_info("controller started: name={} listen={} api_listen={}", common.name, address,
@@ -56,11 +71,36 @@ Task<Result<>> run_controller(const ProgramOptions& options, daemon::Context& co
   co_return {};
 }
 
+// The lease has its own thread and its own connections to etcd, so that no overload deposes a leader.
+Task<Result<>> run_controller(const ProgramOptions& options, daemon::Context& context) {
+  Runtime& runtime = *context.get_runtimes().front();
+  CO_ASSIGN_OR_RETURN(const auto lease_thread, ShardGroup::start({}));
+  Sharded<MetadataStore> lease_store({&runtime, &lease_thread->get_runtime(0)});
+  constexpr size_t kLeaseShardIndex = 1;
+  Result<> result =
+      co_await lease_store.start([&](size_t shard_index) -> Task<Result<std::unique_ptr<MetadataStore>>> {
+        if (shard_index != kLeaseShardIndex) {
+          co_return nullptr;
+        }
+        co_return connect_to_etcd(lease_thread->get_runtime(0), options.etcd_endpoints,
+                                  context.get_options().tls);
+      });
+  if (result) {
+    result = co_await serve_until_shutdown(options, context, [&](LeaseFunction function) {
+      return lease_store.call(runtime, kLeaseShardIndex, std::move(function));
+    });
+  }
+  CO_RETURN_IF_ERROR(co_await lease_store.stop());
+  co_return result;
+}
+
 }  // namespace
 }  // namespace handoff::controller
 
 int main(int argc, char** argv) {
   using namespace handoff;
+  // Each report touches a few records among hundreds of megabytes, and would miss the TLB at each.
+  daemon::use_huge_pages_for_heap();
   api::select_system_resolver();
   gpr_set_log_function([](gpr_log_func_args* line) { log_warning("gRPC: {:?}", line->message); });
   controller::ProgramOptions options;
@@ -71,6 +111,8 @@ int main(int argc, char** argv) {
           "handoff-controller --name controller-0 --data-dir /var/lib/handoff/controller "
           "--listen 127.0.0.1:7401 --api-listen 127.0.0.1:7400 --etcd-endpoints 127.0.0.1:2379",
       .run = std::bind_front(controller::run_controller, std::cref(options))};
+  // No guest waits for the controller, and thousands of reports a second would keep it polling.
+  definition.defaults.max_poll_duration = 0s;
   daemon::OptionSet& flags = definition.options;
   flags.add_string("api-listen", options.api_address, "Address of the gRPC API", daemon::validate_address);
   flags.add_strings("etcd-endpoints", options.etcd_endpoints,

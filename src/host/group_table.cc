@@ -105,6 +105,7 @@ void GroupTable::add_status(wire::HostStatus& status) {
     wire::GroupStatus& group_status = *status.add_groups() = group->get_status();
     const ownership::IoStall stall = group->describe_io_stall();
     group_status.set_io_stall_reason(stall.reason);
+    group_status.set_layout_digest(group->get_attachment().get_ownership().compute_layout_digest());
     status.mutable_unreachable_server_ids()->Add(stall.server_ids.begin(), stall.server_ids.end());
     if (group_status.is_vm_running()) {
       *status.add_group_loads() = group->get_load();

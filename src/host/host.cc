@@ -10,15 +10,13 @@
 #include "host/requests/handoff_requests.h"
 #include "protocol/limits.h"
 #include "protocol/methods/host_methods.h"
-#include "protocol/methods/report_methods.h"
 #include "protocol/run_lease.h"
 
 namespace handoff::host {
 namespace {
 
 constexpr Duration kReportTimeout = 1s;
-constexpr Duration kReportRetryInterval = 250ms;
-// A failover of the controller takes about 10 s.
+// It covers a failover to a controller that has to load its records first.
 constexpr Duration kAnnouncementTimeout = 15s;
 // The answer to an announcement waits for the catalog.
 constexpr Duration kMaxAnnouncementReportTimeout = 4s;
@@ -175,7 +173,7 @@ Task<uint64_t> Host::wait_for_restart_leases(TimePoint deadline) {
     if (missing_count == 0 || get_time() >= deadline || options_.controller_addresses.empty()) {
       co_return missing_count;
     }
-    co_await sleep_for(kReportRetryInterval);
+    co_await sleep_for(wire::kReportRetryInterval);
     std::ignore = co_await run_with_timeout(send_report(timeout), deadline - get_time(), "the announcement");
   }
 }
@@ -330,7 +328,7 @@ Task<Result<std::unique_ptr<HostShard>>> Host::create_shard(size_t shard_index, 
   if (shard_index == 0 && !options_.hook_socket_path.empty()) {
     CO_ASSIGN_OR_RETURN(auto hook_listener,
                         runtime.get_network().listen("unix:" + options_.hook_socket_path));
-    hook_server_.emplace(runtime, options_, shards_, std::move(hook_listener));
+    hook_server_.emplace(runtime, options_, controller_, shards_, std::move(hook_listener));
   }
   if (shard_index == 0) {
     identity_.set_address(options_.advertise_address.empty() ? bound_address : options_.advertise_address);
@@ -460,7 +458,7 @@ Task<Result<>> Host::send_report(Duration timeout) {
   }
   *status.mutable_catalog() = catalog_witness_.get_witness();
   CO_ASSIGN_OR_RETURN(const wire::HostReportResponse response,
-                      co_await controller_.call(wire::kReportHost, status, timeout));
+                      co_await host_reporter_.send_report(status, timeout));
   if (should_add_witnesses) {
     reported_removed_group_count_ = removed_group_count;
     next_witness_report_time_ = get_time() + wire::kWitnessSaveInterval;
@@ -481,7 +479,7 @@ Task<Result<>> Host::send_report(Duration timeout) {
 Task<> Host::send_periodic_reports() {
   while (true) {
     const Result<> sent = co_await send_report(kReportTimeout);
-    co_await sleep_for(sent ? wire::kReportInterval : kReportRetryInterval);
+    co_await sleep_for(sent ? wire::kReportInterval : wire::kReportRetryInterval);
   }
 }
 

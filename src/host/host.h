@@ -9,7 +9,7 @@
 #include "host/requests/hook_server.h"
 #include "host/requests/storage_check.h"
 #include "protocol/catalog_witness.h"
-#include "protocol/methods/controller_client.h"
+#include "protocol/host_reporter.h"
 #include "protocol/witnesses.h"
 
 namespace handoff::host {
@@ -62,6 +62,7 @@ class Host {
   std::shared_ptr<BandwidthLimiter> migration_limiter_ = std::make_shared<BandwidthLimiter>();
   hypervisor::CopySchedulers copy_schedulers_{options_.link_bytes_per_second};
   wire::ControllerClient controller_;
+  wire::HostReporter host_reporter_{controller_};
   StorageCheck storage_check_;
   IncarnationHistory incarnations_{runtimes_[0]->get_file_system(), options_};
   HostDirectory directory_{runtimes_[0]->get_file_system(), options_};

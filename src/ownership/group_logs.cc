@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "ownership/ownership_group.h"
+#include "protocol/layout_digest.h"
 
 namespace handoff::ownership {
 namespace {
@@ -59,6 +60,23 @@ void GroupLogs::update_layout(const wire::GroupLayout& layout) {
       images_[index]->update_layout(disk->base());
     }
   }
+}
+
+uint64_t GroupLogs::compute_layout_digest() const {
+  uint64_t digest = 0;
+  for (ReplicatedLog* log : list_used_logs()) {
+    const replication::ReplicaSet& replicas = log->get_replicas();
+    wire::LogLayoutVersion version{replicas.get_log_id(), replicas.get_membership().number()};
+    for (const auto& replica : replicas.get_replicas()) {
+      version.address_version_sum += replica->server.address_version();
+    }
+    const wire::QuorumEvidence evidence = replicas.get_quorum_evidence();
+    for (const uint64_t server_id : evidence.declared_lost_ids) {
+      version.declared_lost_id_sum += server_id;
+    }
+    digest += wire::hash_log_layout(version);
+  }
+  return digest;
 }
 
 const wire::VolumeLayout* GroupLogs::find_disk_of_first_log(const ReplicatedLog& log) const {

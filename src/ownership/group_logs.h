@@ -22,6 +22,8 @@ class GroupLogs {
   GroupId get_group_id() const { return GroupId(layout_.group_id()); }
   wire::GroupLayout get_layout() const;
   void update_layout(const wire::GroupLayout& layout);
+  // Returns GroupStatus.layout_digest.
+  uint64_t compute_layout_digest() const;
 
   size_t get_disk_count() const { return disks_.size(); }
   replication::ReplicatedVolume& get_disk(size_t disk_index) const { return *disks_[disk_index]; }

@@ -29,6 +29,8 @@ void OwnershipGroup::update_layout(const wire::GroupLayout& layout) {
   holder_->get_logs().update_layout(layout);
 }
 
+uint64_t OwnershipGroup::compute_layout_digest() const { return holder_->get_logs().compute_layout_digest(); }
+
 Epoch OwnershipGroup::get_epoch() const { return holder_->get_machine().get_epoch(); }
 
 std::vector<wire::Position> OwnershipGroup::get_committed_positions(size_t disk_index) const {

@@ -31,6 +31,8 @@ class OwnershipGroup {
   wire::GroupLayout get_layout() const;
   // Adopts the memberships that are newer than the known ones.
   void update_layout(const wire::GroupLayout& layout);
+  // Returns GroupStatus.layout_digest.
+  uint64_t compute_layout_digest() const;
   // 0 before the first acquisition.
   Epoch get_epoch() const;
   // One position per log. After the last append has committed, these are an image's sealed_positions.

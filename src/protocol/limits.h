@@ -15,6 +15,8 @@ inline constexpr Duration kHeartbeatInterval = 500ms;
 // A holder stops serving this long before its lease ends, which covers a clock rate difference of 10%.
 inline constexpr Duration kLeaseDriftMargin = 300ms;
 inline constexpr Duration kReportInterval = 1s;
+// After a report that no controller has accepted.
+inline constexpr Duration kReportRetryInterval = 250ms;
 // A command takes effect only within this time after the host status that it names.
 inline constexpr Duration kCommandLifetime = 5s;
 

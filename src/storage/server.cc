@@ -188,9 +188,11 @@ Task<Result<>> Server::run_until_refused() {
 }
 
 Task<Result<>> Server::repeat_controller_report() {
-  for (TimePoint next_time = get_time() + wire::kReportInterval;;) {
-    co_await sleep_until(next_time);
-    next_time = get_time() + wire::kReportInterval;
+  for (TimePoint start_time = get_time();;) {
+    // A new leader serves its API once every node has reported.
+    co_await sleep_until(start_time +
+                         (controller_.has_failed() ? wire::kReportRetryInterval : wire::kReportInterval));
+    start_time = get_time();
     CO_RETURN_IF_ERROR(co_await report_to_controller());
   }
 }

@@ -12,10 +12,11 @@ thread_local Executor* current_executor = nullptr;
 void Waiter::wake() {
   detail::ListHook::unlink();
   detail::TimerHook::unlink();
-  if (executor_->on_ready_ && executor_->ready_.empty()) {
+  if (executor_->on_ready_ && !executor_->has_ready_tasks()) {
     executor_->on_ready_();
   }
-  executor_->ready_.push_back(*this);
+  (root_->priority == TaskPriority::kHigh ? executor_->high_priority_ready_ : executor_->ready_)
+      .push_back(*this);
 }
 
 void Waiter::await_suspend(std::coroutine_handle<> handle) {
@@ -52,15 +53,19 @@ void Executor::run_ready_tasks(size_t max_resume_count, TimePoint end_time) {
     expired.timed_out_ = true;
     expired.wake();
   }
-  for (size_t count = 0; count < max_resume_count && !ready_.empty(); ++count) {
-    const Waiter& waiter = ready_.front();
-    ready_.pop_front();
+  for (size_t count = 0; count < max_resume_count && has_ready_tasks(); ++count) {
+    const bool is_high =
+        !high_priority_ready_.empty() && (ready_.empty() || last_priority_ == TaskPriority::kNormal);
+    last_priority_ = is_high ? TaskPriority::kHigh : TaskPriority::kNormal;
+    detail::List<Waiter>& queue = is_high ? high_priority_ready_ : ready_;
+    const Waiter& waiter = queue.front();
+    queue.pop_front();
     running_root_ = waiter.root_;
     running_root_->is_running = true;
     waiter.handle_.resume();
     running_root_->is_running = false;
     TaskScope::delete_if_ended(std::exchange(running_root_, nullptr));
-    if (!ready_.empty() && get_time() >= end_time) {
+    if (has_ready_tasks() && get_time() >= end_time) {
       break;
     }
   }
@@ -72,6 +77,9 @@ void TaskScope::spawn(Task<> task) {
   root->start.handle_ = root->task.handle_;
   root->start.executor_ = &Executor::get_current();
   root->start.root_ = root;
+  if (const detail::RootTask* parent = root->start.executor_->running_root_) {
+    root->priority = parent->priority;
+  }
   root->start.wake();
 }
 

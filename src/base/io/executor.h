@@ -15,6 +15,10 @@ namespace handoff {
 class Executor;
 class Waiter;
 
+// An executor with ready tasks of both priorities alternates between them. A task with many short steps then
+// does not wait for the whole backlog of the normal tasks at each, and neither priority starves.
+enum class TaskPriority : uint8_t { kNormal, kHigh };
+
 namespace detail {
 
 using AutoUnlink = boost::intrusive::link_mode<boost::intrusive::auto_unlink>;
@@ -66,12 +70,13 @@ struct RootTask : ListHook {
   Task<> task;
   Waiter start;
   bool is_running = false;
+  TaskPriority priority = TaskPriority::kNormal;
 };
 
 }  // namespace detail
 
-// The run queue and timers of one event loop. Single-threaded. Coroutines run in the order in which
-// they were woken, and never inside the call that wakes or spawns them.
+// The run queue and timers of one event loop. Single-threaded. Coroutines of one priority run in the order
+// in which they were woken, and never inside the call that wakes or spawns them.
 class Executor {
  public:
   // Makes `executor` the calling thread's current executor for the lifetime of this object.
@@ -95,9 +100,11 @@ class Executor {
 
   TimePoint get_time() const { return clock_.get_time(); }
   TimePoint get_turn_start_time() const { return clock_.get_turn_start_time(); }
-  bool has_ready_tasks() const { return !ready_.empty(); }
+  bool has_ready_tasks() const { return !ready_.empty() || !high_priority_ready_.empty(); }
   // True if the running task has cancelled its own scope, whose owner may then be destroyed.
   bool is_running_task_cancelled() const { return running_root_ != nullptr && !running_root_->is_linked(); }
+  // Also applies to the tasks that it spawns from now on. Precondition: a task is running.
+  void set_running_task_priority(TaskPriority priority) { running_root_->priority = priority; }
   // Returns kNoDeadline if no timer is pending.
   TimePoint get_next_deadline() const;
 
@@ -106,11 +113,14 @@ class Executor {
   void run_ready_tasks(size_t max_resume_count, TimePoint end_time = kNoDeadline);
 
  private:
+  friend class TaskScope;
   friend class Waiter;
 
   const Clock& clock_;
   std::function<void()> on_ready_;
   detail::List<Waiter> ready_;
+  detail::List<Waiter> high_priority_ready_;
+  TaskPriority last_priority_ = TaskPriority::kNormal;
   boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>> timers_;
   detail::RootTask* running_root_ = nullptr;
 };
@@ -145,6 +155,9 @@ class TaskScope {
 };
 
 inline TimePoint get_time() { return Executor::get_current().get_time(); }
+inline void set_task_priority(TaskPriority priority) {
+  Executor::get_current().set_running_task_priority(priority);
+}
 [[nodiscard]] inline Waiter sleep_until(TimePoint deadline) { return Waiter(deadline); }
 // sleep_for(0s) lets the event loop poll for I/O before the coroutine continues.
 [[nodiscard]] inline Waiter sleep_for(Duration duration) { return Waiter(get_time() + duration); }

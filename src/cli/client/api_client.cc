@@ -11,6 +11,7 @@
 
 #include "api/channel.h"
 #include "api/commands.h"
+#include "api/controller_hint.h"
 #include "api/status.h"
 #include "base/common/log.h"
 #include "base/common/units.h"
@@ -136,35 +137,60 @@ Result<std::unique_ptr<ApiClient>> ApiClient::create(const ClientConfig& config)
   }
   std::unique_ptr<ApiClient> client(new ApiClient(config));
   for (const std::string& address : config.controller_addresses) {
-    ASSIGN_OR_RETURN(client->channels_.emplace_back(), api::create_channel(address, config.tls));
+    RETURN_IF_ERROR(client->add_controller(address));
   }
   return client;
 }
 
+std::vector<ApiClient::Controller> ApiClient::list_controllers() const {
+  const std::lock_guard lock(controllers_mutex_);
+  return controllers_;
+}
+
+Result<> ApiClient::add_controller(const std::string& address) const {
+  const std::lock_guard lock(controllers_mutex_);
+  if (std::ranges::count(controllers_, address, &Controller::address) == 0) {
+    ASSIGN_OR_RETURN(auto channel, api::create_channel(address, config_.tls));
+    controllers_.push_back({address, std::move(channel)});
+  }
+  return {};
+}
+
 Result<std::shared_ptr<grpc::Channel>> ApiClient::find_leader(uint64_t* command_id) const {
   const TimePoint deadline = TimePoint::clock::now() + config_.failover_timeout;
-  const size_t first_index = leader_index_;
-  std::vector<std::string> failures(channels_.size());
+  size_t index = leader_index_;
+  std::vector<Controller> controllers = list_controllers();
+  std::vector<std::string> failures;
   Duration probe_timeout = kInitialProbeTimeout;
   // A silent controller's probe can span the election, so each controller's last probe ends after `deadline`.
   size_t final_probe_count = 0;
-  for (size_t attempt = 0; final_probe_count < channels_.size(); ++attempt) {
-    const size_t index = (first_index + attempt) % channels_.size();
-    if (attempt >= channels_.size()) {
+  for (size_t attempt = 0; final_probe_count < controllers.size();
+       ++attempt, index = (index + 1) % controllers.size()) {
+    if (attempt >= controllers.size()) {
       std::this_thread::sleep_for(kProbeInterval);
     }
     const Result<v1::Leader> probe =
-        probe_leader(channels_[index],
+        probe_leader(controllers[index].channel,
                      std::clamp(deadline - TimePoint::clock::now(), kInitialProbeTimeout, probe_timeout));
+    for (const std::string& address :
+         probe ? std::vector(probe->controller_addresses().begin(), probe->controller_addresses().end())
+               : api::parse_controller_hint(probe.error().message)) {
+      // The configured controllers remain if a learned address is unusable from this machine.
+      std::ignore = add_controller(address);
+    }
+    controllers = list_controllers();
+    failures.resize(controllers.size());
     if (probe) {
       leader_index_ = index;
       if (command_id != nullptr) {
         *command_id = probe->command_id();
       }
-      return channels_[index];
+      return controllers[index].channel;
     }
-    failures[index] = fmt::format("{}: {}", config_.controller_addresses[index], probe.error().message);
-    if (!is_transient(probe.error())) {
+    failures[index] = fmt::format("{}: {}", controllers[index].address, probe.error().message);
+    // A learned address may lead to another program from this machine.
+    if (!is_transient(probe.error()) &&
+        std::ranges::count(config_.controller_addresses, controllers[index].address) > 0) {
       return make_error(probe.error().code, "{}", failures[index]);
     }
     probe_timeout *= probe.error().code == ErrorCode::kTimeout ? 2 : 1;
@@ -180,12 +206,14 @@ Result<> ApiClient::check_is_not_replaced(const std::shared_ptr<grpc::Channel>& 
   if (probe_leader(leader, kLivenessTimeout)) {
     return {};
   }
-  for (size_t index = 0; index < channels_.size(); ++index) {
-    if (channels_[index] != leader && probe_leader(channels_[index], kInitialProbeTimeout)) {
+  const std::vector<Controller> controllers = list_controllers();
+  for (size_t index = 0; index < controllers.size(); ++index) {
+    if (controllers[index].channel != leader &&
+        probe_leader(controllers[index].channel, kInitialProbeTimeout)) {
       leader_index_ = index;
       return make_error(ErrorCode::kUnavailable,
                         "the controller stopped responding, and {} is now the leader",
-                        config_.controller_addresses[index]);
+                        controllers[index].address);
     }
   }
   return {};

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <type_traits>
 
 #include "cli/client/client_config.h"
@@ -17,6 +18,8 @@ class CompletionQueue;
 namespace handoff::client {
 
 // A blocking, thread-safe client of the controllers' API.
+//
+// Besides the configured controllers, it uses those that any controller names.
 //
 // Each call first finds the leader with a request that has no effect, so a standby or an unreachable
 // controller never makes its outcome uncertain. If the leader or the connection then fails during a
@@ -63,7 +66,17 @@ class ApiClient {
   bool has_ended_without_success(uint64_t command_id, Duration timeout = {}) const;
 
  private:
+  struct Controller {
+    std::string address;
+    std::shared_ptr<grpc::Channel> channel;
+  };
+
   explicit ApiClient(ClientConfig config) : config_(std::move(config)) {}
+
+  // The list only grows, so an index stays valid.
+  std::vector<Controller> list_controllers() const;
+  // Has no effect for a known address.
+  Result<> add_controller(const std::string& address) const;
 
   Result<> call_leader(const MethodProperties& method, const google::protobuf::Message& request,
                        google::protobuf::Message& response, const InterruptCheck& check_interrupt) const;
@@ -73,7 +86,8 @@ class ApiClient {
                         uint64_t& command_id) const;
 
   const ClientConfig config_;
-  std::vector<std::shared_ptr<grpc::Channel>> channels_;
+  mutable std::mutex controllers_mutex_;
+  mutable std::vector<Controller> controllers_;
   mutable std::atomic<size_t> leader_index_ = 0;
 };
 

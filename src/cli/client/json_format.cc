@@ -134,7 +134,82 @@ void adapt_storage_server(const v1::StorageServer& server, Json& object) {
   object["name"] = server.name();
 }
 
+const char* get_driver_name(const wire::VmSpec& spec) {
+  const char* qemu_driver = spec.qemu().uses_libvirt() ? "libvirt" : "qemu";
+  return spec.has_qemu() ? qemu_driver : "workload";
+}
+
+// The fields of one message type that some paths lead through.
+class FieldSelection {
+ public:
+  FieldSelection(const google::protobuf::Descriptor& descriptor, const std::vector<std::string>& paths) {
+    std::map<std::string, std::vector<std::string>> remainders_by_key;
+    for (const std::string& path : paths) {
+      const size_t dot_index = path.find('.');
+      remainders_by_key[path.substr(0, dot_index)].push_back(
+          dot_index == std::string::npos ? "" : path.substr(dot_index + 1));
+    }
+    has_driver_ = &descriptor == wire::VmSpec::descriptor() && remainders_by_key.erase("driver") > 0;
+    for (int index = 0; index < descriptor.field_count(); ++index) {
+      const FieldDescriptor* field = descriptor.field(index);
+      if (auto entry = remainders_by_key.extract(get_json_key(field->name()))) {
+        const bool is_partial = field->message_type() != nullptr && !field->is_map() &&
+                                std::ranges::count(entry.mapped(), "") == 0;
+        fields_.push_back({field, std::move(entry.key()),
+                           is_partial
+                               ? std::make_unique<FieldSelection>(*field->message_type(), entry.mapped())
+                               : nullptr});
+      }
+    }
+    // encode_message derives or changes keys of these.
+    is_complete_ = !remainders_by_key.empty() || &descriptor == v1::Drain::descriptor() ||
+                   &descriptor == v1::Migration::descriptor() ||
+                   &descriptor == v1::StorageServer::descriptor();
+  }
+
+  Json encode_fields(const Message& message) const {
+    if (is_complete_) {
+      return encode_message(message);
+    }
+    const google::protobuf::Reflection& reflection = *message.GetReflection();
+    Json object = Json::object();
+    object.get_ref<Json::object_t&>().reserve(fields_.size() + 1);
+    for (const auto& [field, key, selection] : fields_) {
+      if (selection && field->is_repeated()) {
+        Json& elements = object[key] = Json::array();
+        for (int index = 0; index < reflection.FieldSize(message, field); ++index) {
+          elements.push_back(selection->encode_fields(reflection.GetRepeatedMessage(message, field, index)));
+        }
+      } else if (selection && reflection.HasField(message, field)) {
+        object[key] = selection->encode_fields(reflection.GetMessage(message, field));
+      } else {
+        object[key] = encode_field(message, field);
+      }
+    }
+    if (has_driver_) {
+      object["driver"] = get_driver_name(static_cast<const wire::VmSpec&>(message));
+    }
+    return object;
+  }
+
+ private:
+  struct Field {
+    const FieldDescriptor* descriptor;
+    std::string key;
+    // Null if the whole field is selected.
+    std::unique_ptr<FieldSelection> selection;
+  };
+
+  std::vector<Field> fields_;
+  bool has_driver_ = false;
+  bool is_complete_ = false;
+};
+
 }  // namespace
+
+Json encode_selected_fields(const Message& message, const std::vector<std::string>& paths) {
+  return FieldSelection(*message.GetDescriptor(), paths).encode_fields(message);
+}
 
 Json encode_message(const Message& message) {
   Json object = Json::object();
@@ -158,8 +233,7 @@ Json encode_message(const Message& message) {
       object.erase(key);
     }
   } else if (const auto* spec = dynamic_cast<const wire::VmSpec*>(&message)) {
-    const char* qemu_driver = spec->qemu().uses_libvirt() ? "libvirt" : "qemu";
-    object["driver"] = spec->has_qemu() ? qemu_driver : "workload";
+    object["driver"] = get_driver_name(*spec);
   }
   return object;
 }

@@ -3,6 +3,8 @@
 #include <google/protobuf/message.h>
 
 #include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
 
 namespace handoff::client {
 
@@ -16,5 +18,8 @@ using Json = nlohmann::ordered_json;
 // drain_seconds, drain_floor_seconds, dirty_bytes_at_start and base_refetch_bytes. A Migration and a
 // StorageServer have the fields of their `status` at the top level.
 Json encode_message(const google::protobuf::Message& message);
+// Like encode_message, but it may omit what no path leads to. A path has dots between its keys, and continues
+// in each element of an array: "vms.spec.name".
+Json encode_selected_fields(const google::protobuf::Message& message, const std::vector<std::string>& paths);
 
 }  // namespace handoff::client

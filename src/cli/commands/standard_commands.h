@@ -90,9 +90,7 @@ Command make_list_command(std::string help, const client::Method<Request, Respon
             Request request;
             filter.fill_request(invocation, request);
             ASSIGN_OR_RETURN(const Response list, invocation.call(method, request));
-            Output output(list);
-            output.set_columns(Response::descriptor()->field(0)->name(), columns);
-            return output;
+            return invocation.is_json() ? Output(list) : Output::create_table(list, columns);
           }};
 }
 

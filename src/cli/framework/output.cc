@@ -18,6 +18,17 @@ Output::Output(Output&& other) noexcept = default;
 Output& Output::operator=(Output&& other) noexcept = default;
 Output::~Output() = default;
 
+Output Output::create_table(const google::protobuf::Message& list, const Columns& columns) {
+  const std::string& key = list.GetDescriptor()->field(0)->name();
+  std::vector<std::string> paths;
+  for (const Column& column : columns) {
+    paths.push_back(key + '.' + column.path);
+  }
+  Output output(client::encode_selected_fields(list, paths));
+  output.set_columns(key, columns);
+  return output;
+}
+
 Output& Output::set_field(const std::string& key, const Value& value) {
   std::visit([&](const auto& alternative) { (*object_)[key] = alternative; }, value);
   return *this;

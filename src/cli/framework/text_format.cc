@@ -92,7 +92,7 @@ std::vector<std::string> align_rows(const Rows& rows) {
   for (const auto& row : rows) {
     std::string& line = lines.emplace_back();
     for (size_t index = 0; index < row.size(); ++index) {
-      line += fmt::format("{:<{}}", row[index], widths[index] + kColumnGap);
+      fmt::format_to(std::back_inserter(line), "{:<{}}", row[index], widths[index] + kColumnGap);
     }
     line.erase(line.find_last_not_of(' ') + 1);
   }

@@ -26,13 +26,16 @@ std::string format_quantity(double value, Unit unit) {
 }
 
 const Json* find_field(const Json& document, const std::string& path) {
-  std::string pointer = "/" + path;
-  std::ranges::replace(pointer, '.', '/');
-  try {
-    return &document.at(Json::json_pointer(pointer));
-  } catch (const Json::exception&) {
-    return nullptr;
+  const Json* value = &document;
+  for (size_t start = 0, end = 0; end != std::string::npos; start = end + 1) {
+    end = path.find('.', start);
+    const auto member = value->find(std::string_view(path).substr(start, end - start));
+    if (member == value->end()) {
+      return nullptr;
+    }
+    value = &*member;
   }
+  return value;
 }
 
 std::string format_number_field(std::string_view path, const Json& number) {

@@ -27,8 +27,11 @@ Catalog::Catalog(Runtime& runtime, std::string controller_name, LeaderElection& 
       election_(election),
       schema_(std::move(schema)) {}
 
-Task<Result<>> Catalog::load_cache(MetadataStore& store) {
-  CO_RETURN_IF_ERROR(co_await cache_.load_records(store, schema_.key_prefixes));
+Task<Result<>> Catalog::load_cache(MetadataStore& store, std::optional<CachedRecords> contents) {
+  if (!contents) {
+    CO_ASSIGN_OR_RETURN(contents, co_await read_cached_records(store, schema_.key_prefixes));
+  }
+  cache_.set_contents(std::move(*contents));
   CO_RETURN_IF_ERROR(co_await witness_cache_.load_witnesses(store));
   record_witness(cache_.get_marker().witness());
   if (cache_.is_consistent()) {
@@ -139,13 +142,15 @@ Task<Result<>> Catalog::confirm_writable() {
   co_return quorum ? check_writable() : make_read_only_error(quorum.error().message);
 }
 
+void Catalog::restart_witness_timeout() { witness_deadline_ = get_time() + kWitnessTimeout; }
+
 Task<Result<>> Catalog::run(MetadataWriter& writer) {
   writer_ = &writer;
   const ScopeExit forget_writer([this] { writer_ = nullptr; });
-  witness_deadline_ = get_time() + kWitnessTimeout;
+  restart_witness_timeout();
   Backoff backoff(20ms, 500ms);
   std::string logged_message;
-  while (election_.is_lease_valid()) {
+  while (!election_.is_lost()) {
     const Result<OpenOutcome> outcome =
         std::exchange(is_log_open_, false) ? OpenOutcome::kRecordsAreCurrent : co_await open_log();
     is_damaged_ = !outcome && outcome.error().code == ErrorCode::kCorruption;
@@ -160,7 +165,7 @@ Task<Result<>> Catalog::run(MetadataWriter& writer) {
       backoff.reset_delay();
       logged_message.clear();
       set_status(Failure(co_await commit_transactions()));
-      witness_deadline_ = get_time() + kWitnessTimeout;
+      restart_witness_timeout();
     } else {
       set_status(Failure(outcome.error()));
       if (get_time() >= witness_deadline_ &&
@@ -174,6 +179,9 @@ Task<Result<>> Catalog::run(MetadataWriter& writer) {
 }
 
 Task<Result<Catalog::OpenOutcome>> Catalog::open_log() {
+  if (!election_.is_lease_valid()) {
+    co_return make_error(ErrorCode::kUnavailable, "the leader's lease in etcd may have expired");
+  }
   if (recovery_count_ > 0) {
     co_return make_error(ErrorCode::kUnavailable, "its log is being recovered");
   }
@@ -301,6 +309,9 @@ Task<Result<>> Catalog::commit_transaction() {
 // `mutations` give etcd the records of the log's head. Nodes learn the position only once etcd has it, so one
 // that knows a later position proves that etcd lacks transactions.
 Task<Result<>> Catalog::commit_to_cache(std::vector<Mutation> mutations) {
+  if (!is_verified_) {
+    std::ranges::transform(mutations, std::inserter(replaced_keys_, replaced_keys_.end()), &Mutation::key);
+  }
   stored::CatalogMarker marker = cache_.get_marker();
   *marker.mutable_head() = log_->get_head();
   *marker.mutable_head_position() = wire::encode_position(holder_->get_position());

@@ -26,8 +26,8 @@ class Catalog {
 
   Catalog(Runtime& runtime, std::string controller_name, LeaderElection& election, Schema schema);
 
-  // Must precede the other methods.
-  Task<Result<>> load_cache(MetadataStore& store);
+  // Must precede the other methods. It reads etcd's records unless `contents` has them.
+  Task<Result<>> load_cache(MetadataStore& store, std::optional<CachedRecords> contents = std::nullopt);
   // etcd's records, or none if they are inconsistent. They change only during `run`.
   const RecordMap& get_records() const;
 
@@ -36,6 +36,12 @@ class Catalog {
   // it has derived from the earlier ones, and call it again with a new writer. It fails if the leadership is
   // lost, and must not be cancelled before that.
   Task<Result<>> run(MetadataWriter& writer);
+
+  // For a caller of `run` that accepts the nodes' reports only from now on.
+  void restart_witness_timeout();
+  // The keys that `run` has changed in order to replace the records, since the last take_replaced_keys.
+  bool has_replaced_keys() const { return !replaced_keys_.empty(); }
+  std::set<std::string> take_replaced_keys() { return std::exchange(replaced_keys_, {}); }
 
   // Like MetadataWriter::check_writable, but it also probes the log. Fails unless `run` is running.
   Task<Result<>> confirm_writable();
@@ -135,6 +141,7 @@ class Catalog {
   // Until is_verified_: the position of the records that the caller of `run` has, or nullopt if the log is
   // known to have other records.
   std::optional<wire::Position> loaded_position_;
+  std::set<std::string> replaced_keys_;
   bool is_damaged_ = false;
   bool prefers_cache_ = false;
   int recovery_count_ = 0;

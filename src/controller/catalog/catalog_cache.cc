@@ -3,29 +3,36 @@
 #include "base/common/log.h"
 
 namespace handoff::controller {
-namespace {
 
-constexpr char kMarkerKey[] = "/handoff/catalog";
-
-}  // namespace
-
-Task<Result<>> CatalogCache::load_records(MetadataStore& store, std::span<const std::string> key_prefixes) {
-  CO_ASSIGN_OR_RETURN(const auto markers,
-                      co_await store.read_page(kMarkerKey, std::string(kMarkerKey) + '\0'));
-  if (!markers.empty() && !marker_.ParseFromString(markers.front().value)) {
+stored::CatalogMarker parse_catalog_marker(const std::optional<std::string>& value) {
+  stored::CatalogMarker marker;
+  if (value && !marker.ParseFromString(*value)) {
     // The nodes then locate the log, as after the restore of a backup from before its creation.
-    log_warning("ignoring a malformed record in etcd: key={}", kMarkerKey);
-    marker_.Clear();
+    log_warning("ignoring a malformed record in etcd: key={}", kCatalogMarkerKey);
+    marker.Clear();
   }
+  return marker;
+}
+
+Task<Result<stored::CatalogMarker>> read_catalog_marker(MetadataStore& store) {
+  CO_ASSIGN_OR_RETURN(const auto entries,
+                      co_await store.read_page(kCatalogMarkerKey, std::string(kCatalogMarkerKey) + '\0'));
+  co_return parse_catalog_marker(entries.empty() ? std::nullopt : std::optional(entries.front().value));
+}
+
+Task<Result<CachedRecords>> read_cached_records(MetadataStore& store,
+                                                std::span<const std::string> key_prefixes) {
+  CachedRecords contents;
+  CO_ASSIGN_OR_RETURN(contents.marker, co_await read_catalog_marker(store));
   RecordPacer pacer;
   for (const std::string& prefix : key_prefixes) {
     CO_ASSIGN_OR_RETURN(std::vector<Entry> entries, co_await read_prefix(store, prefix));
     for (Entry& entry : entries) {
-      records_.apply_mutation({std::move(entry.key), std::move(entry.value)});
+      contents.records.apply_mutation({std::move(entry.key), std::move(entry.value)});
       co_await pacer.count_record();
     }
   }
-  co_return {};
+  co_return std::move(contents);
 }
 
 Task<Result<>> CatalogCache::commit(std::vector<Mutation> mutations,
@@ -41,12 +48,12 @@ Task<Result<>> CatalogCache::commit(std::vector<Mutation> mutations,
     }
     std::vector<Mutation> transaction(remaining.begin(), remaining.begin() + count);
     if (marker) {
-      transaction.push_back({kMarkerKey, marker->SerializeAsString()});
+      transaction.push_back({kCatalogMarkerKey, marker->SerializeAsString()});
     }
     CO_RETURN_IF_ERROR(co_await election_.commit_as_leader(std::move(transaction)));
-    marker_ = marker.value_or(marker_);
+    contents_.marker = marker.value_or(contents_.marker);
     for (Mutation& mutation : remaining.first(count)) {
-      records_.apply_mutation(std::move(mutation));
+      contents_.records.apply_mutation(std::move(mutation));
     }
     remaining = remaining.subspan(count);
   } while (!remaining.empty());

@@ -89,8 +89,8 @@ Task<Result<std::string>> LogHolder::acquire(Evidence evidence) {
   const Epoch wall_time_epoch(std::max(0ns, Duration(context_.runtime.get_wall_time().time_since_epoch())) /
                               1us);
   replication::Fence fence = ownership::make_election_fence(
-      poll.get_max_promised_epoch(),
-      std::max({evidence.max_epoch, wall_time_epoch, Epoch(wire::get_min_epoch(poll.membership))}));
+      poll.get_max_promised_epoch(), std::max({evidence.max_epoch, get_epoch(), wall_time_epoch,
+                                               Epoch(wire::get_min_epoch(poll.membership))}));
   fence.straggler_timeout = ownership::kElectionStragglerTimeout;
   CO_RETURN_IF_ERROR(co_await callbacks_.reserve_epoch(fence.epoch));
   replication::Recovery recovery = co_await replication::recover_ownership_log(replicas_, fence);

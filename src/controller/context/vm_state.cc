@@ -76,6 +76,26 @@ v1::VmState get_guest_state(const TermContext& context, const Group& group) {
   return host.stall_reasons.contains(group.get_id()) ? v1::VM_STATE_STALLED : v1::VM_STATE_RUNNING;
 }
 
+std::vector<const Group*> list_possibly_down_vms(const TermContext& context) {
+  const Inventory& inventory = context.inventory;
+  std::vector<GroupId> group_ids(inventory.unsettled_vm_ids.begin(), inventory.unsettled_vm_ids.end());
+  for (const auto& [name, host] : inventory.hosts) {
+    if (host->state == v1::NODE_STATE_DOWN || is_silent_after_stop(context, *host) ||
+        !host->stall_reasons.empty() || !host->vm_conditions.empty() || !host->ended_guest_epochs.empty()) {
+      group_ids.insert(group_ids.end(), host->group_ids.begin(), host->group_ids.end());
+    }
+  }
+  std::ranges::sort(group_ids);
+  group_ids.erase(std::unique(group_ids.begin(), group_ids.end()), group_ids.end());
+  std::vector<const Group*> groups;
+  for (const GroupId group_id : group_ids) {
+    if (const Group& group = *inventory.groups.at(group_id); group.record.has_vm()) {
+      groups.push_back(&group);
+    }
+  }
+  return groups;
+}
+
 std::string get_vm_reason(const TermContext& context, const Group& group) {
   const auto host = context.inventory.find_host(group.record.owner().host()).value_or(nullptr);
   if (const VmCondition* condition =

@@ -5,15 +5,14 @@
 #include "base/common/log.h"
 #include "base/common/scope_exit.h"
 #include "base/io/combinators.h"
-#include "controller/etcd/etcd.grpc.pb.h"
-#include "controller/grpc/completion_poller.h"
+#include "controller/etcd/etcd_watch.h"
 
 namespace handoff::controller {
 namespace {
 
 namespace etcd = etcdserverpb;
 
-// Short enough to try three members within one lease.
+// Short enough to try a second member within one lease.
 constexpr Duration kLeaseCallTimeout = 1s;
 constexpr Duration kCallTimeout = 3s;
 constexpr Duration kMinStatusTimeout = 500ms;
@@ -22,7 +21,9 @@ constexpr int64_t kRetainedRevisionCount = 1000;
 
 struct EtcdEndpoint {
   std::string address;
-  std::tuple<etcd::KV::Stub, etcd::Lease::Stub, etcd::Cluster::Stub, etcd::Maintenance::Stub> stubs;
+  std::tuple<etcd::KV::Stub, etcd::Lease::Stub, etcd::Cluster::Stub, etcd::Maintenance::Stub,
+             etcd::Watch::Stub>
+      stubs;
 };
 
 template <typename Stub, typename Request, typename Response>
@@ -100,6 +101,21 @@ class EtcdStore : public MetadataStore {
       entries.push_back({std::move(*entry.mutable_key()), std::move(*entry.mutable_value())});
     }
     co_return entries;
+  }
+
+  Task<Result<std::unique_ptr<ChangeStream>>> watch_range(std::string first_key,
+                                                          std::string end_key) override {
+    etcd::RangeRequest probe;
+    probe.set_key(first_key);
+    CO_ASSIGN_OR_RETURN(const auto response, co_await call_any(&etcd::KV::Stub::AsyncRange, probe));
+    etcd::WatchCreateRequest request;
+    request.set_key(first_key);
+    request.set_range_end(end_key);
+    request.set_start_revision(response.header().revision() + 1);
+    const auto get_stub = [this]() -> etcd::Watch::Stub& {
+      return std::get<etcd::Watch::Stub>(endpoints_[endpoint_index_].stubs);
+    };
+    co_return std::make_unique<EtcdWatch>(poller_, queue_, get_stub, std::move(request));
   }
 
   Task<Result<std::optional<std::string>>> commit(Transaction transaction) override {
@@ -228,7 +244,7 @@ Result<std::unique_ptr<MetadataStore>> connect_to_etcd(Runtime& runtime,
   for (const std::string& address : endpoints) {
     ASSIGN_OR_RETURN(const std::shared_ptr<grpc::ChannelInterface> channel,
                      api::create_channel(address, tls));
-    connections.push_back({address, {channel, channel, channel, channel}});
+    connections.push_back({address, {channel, channel, channel, channel, channel}});
   }
   return std::make_unique<EtcdStore>(runtime, std::move(connections));
 }

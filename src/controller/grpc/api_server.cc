@@ -71,6 +71,8 @@ class GrpcCall : public ApiStream, public std::enable_shared_from_this<GrpcCall>
 
   const std::string& get_method() const { return context_.method(); }
 
+  bool has_expired() const { return context_.deadline() < std::chrono::system_clock::now(); }
+
   // Returns the client's verified certificate, or an empty string.
   std::string get_certificate() const {
     const auto values = context_.auth_context()->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
@@ -198,6 +200,7 @@ class GrpcApiServer : public ApiServer {
 
  private:
   Task<> accept_connections(std::shared_ptr<uring::ListeningSocket> listener) {
+    set_task_priority(TaskPriority::kHigh);
     bool is_refusing = false;
     while (true) {
       const uring::ConnectedSocket socket =
@@ -214,6 +217,7 @@ class GrpcApiServer : public ApiServer {
   }
 
   Task<> accept_calls() {
+    set_task_priority(TaskPriority::kHigh);
     while (true) {
       auto call = std::make_shared<GrpcCall>(*poller_);
       if (!co_await call->accept(service_, *queue_).wait()) {
@@ -255,6 +259,9 @@ class GrpcApiServer : public ApiServer {
     if (call_count_ > kMaxCallCount) {
       co_return make_error(ErrorCode::kLimitExceeded, "more than {} API calls are in progress",
                            kMaxCallCount);
+    }
+    if (call->has_expired()) {
+      co_return make_error(ErrorCode::kTimeout, "the call's deadline has passed in the controller's queue");
     }
     const std::string& path = call->get_method();
     co_return co_await handler_(path.substr(path.starts_with(kMethodPrefix) ? kMethodPrefix.size() : 0),

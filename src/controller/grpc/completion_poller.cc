@@ -11,7 +11,10 @@ struct Operation {
 }  // namespace
 
 CompletionPoller::CompletionPoller(Runtime& runtime, grpc::CompletionQueue& queue)
-    : runtime_(runtime), queue_(queue), thread_(&CompletionPoller::poll_queue, this) {}
+    : runtime_(runtime), queue_(queue), thread_(&CompletionPoller::poll_queue, this) {
+  // One task runs all posted functions, and the commits and API calls wait for it.
+  runtime_.post([] { set_task_priority(TaskPriority::kHigh); });
+}
 
 CompletionPoller::~CompletionPoller() {
   queue_.Shutdown();

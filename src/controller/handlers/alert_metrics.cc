@@ -75,11 +75,11 @@ const char* find_outage_cause(const LeadershipTerm& term, const Group& group) {
 
 void add_vm_metrics(const LeadershipTerm& term, MetricsSnapshot& metrics) {
   std::map<std::string_view, size_t> counts_by_cause;
-  for (const auto& [name, group] : term.inventory.vms) {
+  for (const Group* group : list_possibly_down_vms(term.context)) {
     if (const char* cause = find_outage_cause(term, *group);
         cause != nullptr && ++counts_by_cause[cause] <= kMaxNamedVmCount) {
       metrics.add_gauge("handoff_controller_vm_down", "1 for each VM that should run and does not.", 1,
-                        {{"vm", name}, {"cause", cause}});
+                        {{"vm", group->get_name()}, {"cause", cause}});
     }
   }
 }
@@ -122,12 +122,12 @@ void add_rollout_metrics(const LeadershipTerm& term, MetricsSnapshot& metrics) {
 }  // namespace
 
 void add_vm_counts(const LeadershipTerm& term, v1::ClusterStatus& status) {
-  for (const auto& [name, group] : term.inventory.vms) {
+  for (const Group* group : list_possibly_down_vms(term.context)) {
     const char* const cause = find_outage_cause(term, *group);
     const bool is_down = cause != nullptr && std::string_view(cause) != "guest";
     status.set_down_vm_count(status.down_vm_count() + (is_down ? 1 : 0));
-    status.set_marked_vm_count(status.marked_vm_count() + (group->record.is_marked_for_start() ? 1 : 0));
   }
+  status.set_marked_vm_count(term.inventory.marked_vm_ids.size());
 }
 
 void add_alert_metrics(const LeadershipTerm& term, MetricsSnapshot& metrics) {

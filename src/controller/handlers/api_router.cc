@@ -1,12 +1,10 @@
 #include "controller/handlers/api_router.h"
 
-#include <google/protobuf/io/coded_stream.h>
-#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
-
 #include "base/common/log.h"
 #include "base/common/names.h"
 #include "controller/history/audit_log.h"
 #include "controller/term/term.h"
+#include "protocol/serialization.h"
 
 namespace handoff::controller {
 namespace {
@@ -18,17 +16,6 @@ std::string find_object_name(const google::protobuf::Message& request) {
   }
   const auto* field = request.GetDescriptor()->FindFieldByName("name");
   return field == nullptr ? "" : request.GetReflection()->GetString(request, field);
-}
-
-// The order of a map's entries is otherwise random, and a repetition must equal the first request.
-std::string serialize_deterministically(const google::protobuf::Message& request) {
-  std::string bytes;
-  google::protobuf::io::StringOutputStream stream(&bytes);
-  google::protobuf::io::CodedOutputStream output(&stream);
-  output.SetSerializationDeterministic(true);
-  request.SerializeToCodedStream(&output);
-  output.Trim();
-  return bytes;
 }
 
 }  // namespace
@@ -54,7 +41,8 @@ Result<CommandRequest> make_command_request(const ApiStream& stream, const std::
   record.mutable_status()->set_id(id);
   record.mutable_status()->set_method(method_name);
   record.mutable_status()->set_name(sanitize_reason(find_object_name(request).substr(0, kMaxNameLength)));
-  record.set_request(serialize_deterministically(request));
+  // A repetition must equal the first request.
+  record.set_request(wire::serialize_deterministically(request));
   return CommandRequest{std::move(record), stream.get_caller(),
                         is_audited(method_name) ? request.ShortDebugString() : ""};
 }

@@ -8,10 +8,8 @@ namespace {
 
 // Calls visit_record(kind, name, volume_id, vm_name) for each.
 void visit_unconfirmed_records(const Inventory& inventory, auto visit_record) {
-  for (const auto& [group_id, group] : inventory.groups) {
-    if (!group->record.needs_confirmation()) {
-      continue;
-    }
+  for (const GroupId group_id : inventory.unconfirmed_group_ids) {
+    const std::shared_ptr<Group>& group = inventory.groups.at(group_id);
     if (group->record.has_vm()) {
       visit_record("vm", group->get_name(), 0, "");
     }

@@ -7,6 +7,8 @@ namespace {
 
 // After a failover or the return of a server, the status waits this long for a scan of the replicas.
 constexpr Duration kScanTimeout = 2s;
+// The scan of a larger pool takes longer than an operator should wait for a status.
+constexpr size_t kMaxAwaitedScanLogCount = 20'000;
 
 void add_members(v1::ClusterStatus& status, const char* role, const std::vector<StoreMember>& members) {
   for (const StoreMember& member : members) {
@@ -35,7 +37,9 @@ Task<Result<v1::ClusterStatus>> get_cluster_status(LeadershipTerm& term, const w
       node.set_certificate_expiry_time_ns(term.context.options.get_certificate_expiry_time_ns());
     }
   }
-  co_await term.scanner.wait_for_invalidated_listings(get_time() + kScanTimeout);
+  if (term.inventory.logs.size() <= kMaxAwaitedScanLogCount) {
+    co_await term.scanner.wait_for_invalidated_listings(get_time() + kScanTimeout);
+  }
   status.MergeFrom(summarize_cluster(term));
   add_vm_counts(term, status);
   co_return status;
@@ -44,6 +48,8 @@ Task<Result<v1::ClusterStatus>> get_cluster_status(LeadershipTerm& term, const w
 Result<v1::Leader> check_leader(LeadershipTerm& term, const wire::Empty& /*request*/) {
   v1::Leader leader;
   leader.set_command_id(term.commands.issue_id());
+  const std::vector<std::string>& addresses = term.directory.get_api_addresses();
+  leader.mutable_controller_addresses()->Assign(addresses.begin(), addresses.end());
   return leader;
 }
 

@@ -115,9 +115,7 @@ v1::ClusterStatus summarize_cluster(const LeadershipTerm& term) {
     status.mutable_nodes()->rbegin()->set_platform(host->platform ? wire::get_enum_name(*host->platform)
                                                                   : "");
   }
-  for (const auto& [name, disk] : inventory.disks) {
-    status.set_provisioned_bytes(status.provisioned_bytes() + disk.record.volume().size());
-  }
+  status.set_provisioned_bytes(inventory.provisioned_bytes);
   *status.mutable_replica_health() = term.repair.compute_health();
   // The logs that outdated records lack may be in any state, so an operator must not see a healthy pool.
   if (v1::ReplicaHealth& health = *status.mutable_replica_health(); term.catalog.is_outdated()) {

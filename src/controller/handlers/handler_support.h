@@ -20,12 +20,13 @@ inline constexpr Duration kMaxWaitDuration = 60s;
 // Fills one page of `list` from the entries of a map that follow last_key. add_entry(value) appends zero or
 // one message to the list and returns it, or nullptr.
 template <typename Map, typename List, typename AddEntry>
-void fill_page(const Map& entries, const typename Map::key_type& last_key, List& list, AddEntry add_entry) {
+void fill_page(const Map& entries, const typename Map::key_type& last_key, List& list, AddEntry add_entry,
+               size_t max_size = kMaxPageSize) {
   size_t size = 0;
   for (auto entry = entries.upper_bound(last_key); entry != entries.end(); ++entry) {
     const google::protobuf::Message* message = add_entry(entry->second);
     size += message == nullptr ? 0 : message->ByteSizeLong();
-    if (size >= kMaxPageSize) {
+    if (size >= max_size) {
       list.set_next_page_token(fmt::format("{}", entry->first));
       return;
     }

@@ -56,14 +56,7 @@ void add_unrecorded_warnings(const LeadershipTerm& term, v1::ClusterStatus& stat
 
 // Only hosts up to version 0.2.0 run these guests.
 void add_outdated_guest_warnings(const Inventory& inventory, v1::ClusterStatus& status) {
-  std::vector<std::string_view> names;
-  for (const auto& [name, group] : inventory.vms) {
-    const wire::QemuMachine& machine = group->record.vm().qemu().machine();
-    if (group->record.has_owner() && machine.has_boot() && machine.boot().device_set_version() == 0) {
-      names.push_back(name);
-    }
-  }
-  if (!names.empty()) {
+  if (const std::set<std::string>& names = inventory.outdated_guest_names; !names.empty()) {
     status.add_warnings(
         fmt::format("the first build of version 0.1 booted {} running VMs; stop and start them before you "
                     "upgrade their hosts: {}",

@@ -5,6 +5,8 @@
 namespace handoff::controller {
 namespace {
 
+// During a wave, each page waits for the commit of the changes that it shows.
+constexpr size_t kMaxVmPageSize = kMiB;
 constexpr Duration kPowerButtonTimeout = 20s;
 // Above the timeouts with which the host waits for QEMU.
 constexpr Duration kPowerButtonCallTimeout = 10s;
@@ -30,7 +32,7 @@ Result<v1::VmList> list_vms(LeadershipTerm& term, const v1::ListRequest& request
   v1::VmList list;
   const auto add_vm = [&](const auto& group) { return &(*list.add_vms() = describe_vm(term, *group)); };
   if (request.host().empty()) {
-    fill_page(term.inventory.vms, request.page_token(), list, add_vm);
+    fill_page(term.inventory.vms, request.page_token(), list, add_vm, kMaxVmPageSize);
     return list;
   }
   std::map<std::string, const Group*> host_vms;

@@ -111,6 +111,12 @@ void VmEventStore::erase_orphans() {
   }
 }
 
+void VmEventStore::erase_events(GroupId group_id) {
+  if (inventory_.recent_vm_events.contains(group_id)) {
+    queue_write(group_id);
+  }
+}
+
 void VmEventStore::queue_write(GroupId group_id) {
   if (queued_ids_.insert(group_id).second) {
     write_queue_.push_back(group_id);

@@ -33,6 +33,8 @@ class VmEventStore {
   Events list_events(GroupId group_id) const;
   // Erases the events of the VMs that no longer exist.
   void erase_orphans();
+  // Precondition: the VM no longer exists.
+  void erase_events(GroupId group_id);
 
  private:
   void queue_write(GroupId group_id);

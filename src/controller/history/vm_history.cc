@@ -1,5 +1,7 @@
 #include "controller/history/vm_history.h"
 
+#include <ranges>
+
 #include "base/common/units.h"
 #include "controller/context/vm_state.h"
 #include "protocol/enum_names.h"
@@ -127,6 +129,9 @@ void VmHistory::record_state(const Group& group) {
     return;
   }
   const v1::VmState state = get_guest_state(context_, group);
+  if (state != v1::VM_STATE_RUNNING && state != v1::VM_STATE_STOPPED) {
+    unsettled_group_ids_.insert(group.get_id());
+  }
   const auto owner = record.has_owner() ? *inventory_.find_host(record.owner().host()) : nullptr;
   const bool is_owner_down = owner && owner->is_timed_out;
   // Without is_owner_down, a new leader has not yet heard from the host.
@@ -153,14 +158,27 @@ void VmHistory::record_state(const Group& group) {
   add_state(state, 0s);
 }
 
-// The states that follow from a host's report or timeout change no record.
+// The states that follow from a host's report or timeout change no record. After one pass over all VMs, only
+// a VM that is new, was last neither running nor stopped, or may be down now can have such a state.
 Task<> VmHistory::record_states_forever() {
+  co_await sleep_for(wire::kReportInterval);
+  events_.erase_orphans();
+  std::vector<GroupId> group_ids;
+  std::ranges::copy(inventory_.groups | std::views::keys, std::back_inserter(group_ids));
   while (true) {
-    co_await sleep_for(wire::kReportInterval);
-    for (const auto& [name, group] : inventory_.vms) {
-      record_state(*group);
+    std::ranges::copy(inventory_.take_added_and_erased_group_ids(), std::back_inserter(group_ids));
+    std::ranges::copy(std::exchange(unsettled_group_ids_, {}), std::back_inserter(group_ids));
+    std::ranges::transform(list_possibly_down_vms(context_), std::back_inserter(group_ids), &Group::get_id);
+    RecordPacer pacer;
+    for (const GroupId group_id : std::exchange(group_ids, {})) {
+      if (const auto group = inventory_.groups.find(group_id); group != inventory_.groups.end()) {
+        record_state(*group->second);
+      } else {
+        events_.erase_events(group_id);
+      }
+      co_await pacer.count_record();
     }
-    events_.erase_orphans();
+    co_await sleep_for(wire::kReportInterval);
   }
 }
 

@@ -24,6 +24,8 @@ class VmHistory {
   const TermContext& context_;
   Inventory& inventory_;
   VmEventStore events_;
+  // The VMs whose last computed state was neither running nor stopped.
+  std::set<GroupId> unsettled_group_ids_;
   TaskScope tasks_;
 };
 

@@ -12,6 +12,7 @@
 #include "controller/state/vm_crashes.h"
 #include "protocol/cluster_id.h"
 #include "protocol/enum_names.h"
+#include "protocol/host_reporter.h"
 #include "protocol/run_lease.h"
 
 namespace handoff::controller {
@@ -78,6 +79,45 @@ void adopt_lost_cluster_id(Inventory& inventory, ClusterId host_cluster_id) {
   }
 }
 
+std::shared_ptr<wire::HostStatus> complete_report(const Inventory& inventory, wire::HostStatus report) {
+  if (report.base_sequence() == 0) {
+    return std::make_shared<wire::HostStatus>(std::move(report));
+  }
+  const std::shared_ptr<wire::HostStatus>& base = inventory.hosts.at(report.name())->last_status;
+  // The handler of an earlier report may still use it.
+  auto status = base.use_count() == 1 ? base : std::make_shared<wire::HostStatus>(*base);
+  wire::swap_volatile_fields(*status, report);
+  return status;
+}
+
+void record_group_states(Host& host, const wire::HostStatus& status) {
+  host.stall_reasons.clear();
+  host.vm_conditions.clear();
+  host.ended_guest_epochs.clear();
+  host.released_group_ids.clear();
+  host.running_group_ids.clear();
+  host.unmanaged_domains.assign(status.unmanaged_domains().begin(), status.unmanaged_domains().end());
+  for (const wire::GroupStatus& group : status.groups()) {
+    // A stopping daemon closes its groups, and leaves their guests running.
+    if (!status.is_restarting() && (group.state() == wire::GROUP_STATE_CLOSING || has_guest_exited(group))) {
+      host.ended_guest_epochs[GroupId(group.group_id())] = Epoch(group.epoch());
+    }
+    if (group.state() == wire::GROUP_STATE_SWITCHING && group.is_vm_running()) {
+      host.released_group_ids.emplace(group.group_id());
+    }
+    if (group.state() == wire::GROUP_STATE_OWNED && group.is_vm_running()) {
+      host.running_group_ids.emplace(group.group_id());
+    }
+    if (group.vm_condition() != wire::VM_CONDITION_NORMAL) {
+      host.vm_conditions[GroupId(group.group_id())] = {group.vm_condition(),
+                                                       sanitize_reason(group.vm_reason())};
+    }
+    if (!group.io_stall_reason().empty()) {
+      host.stall_reasons[GroupId(group.group_id())] = sanitize_reason(group.io_stall_reason());
+    }
+  }
+}
+
 }  // namespace
 
 HostRegistry::HostRegistry(const TermContext& context, HostClient& host_client, RunLeases& run_leases,
@@ -90,9 +130,37 @@ HostRegistry::HostRegistry(const TermContext& context, HostClient& host_client, 
   tasks_.spawn(detect_timeouts());
 }
 
-Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostStatus status) {
-  CO_RETURN_IF_ERROR(validate_name("host", status.name()));
-  CO_RETURN_IF_ERROR(check_message_size(make_host_record(status)));
+// An expired report only shows that the host is alive. One in each node_timeout is handled nevertheless, so
+// that the records follow a host whose reports are all late.
+std::optional<wire::HostReportResponse> HostRegistry::check_report(const wire::HostStatus& report) {
+  const auto host = context_.inventory.find_host(report.name()).value_or(nullptr);
+  const bool is_known_process =
+      host && host->last_status && host->last_status->incarnation() == report.incarnation();
+  wire::HostReportResponse response = make_empty_response();
+  if ((report.term_id() != 0 && report.term_id() != term_id_) ||
+      (report.base_sequence() != 0 && (!is_known_process || report.base_sequence() != host->base_sequence))) {
+    response.set_refusal(wire::REPORT_REFUSAL_UNKNOWN_BASE);
+    return response;
+  }
+  if (report.deadline_ns() != 0 && response.time_ns() > report.deadline_ns() && is_known_process &&
+      host->is_reporting() && !host->reports.is_interrupted() &&
+      get_time() < host->last_status_time + context_.options.node_timeout) {
+    host->reports.record_report();
+    response.set_refusal(wire::REPORT_REFUSAL_EXPIRED);
+    return response;
+  }
+  return std::nullopt;
+}
+
+Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostStatus report) {
+  const bool has_changed = report.base_sequence() == 0;
+  const std::shared_ptr<wire::HostStatus> complete_status =
+      complete_report(context_.inventory, std::move(report));
+  const wire::HostStatus& status = *complete_status;
+  if (has_changed) {
+    CO_RETURN_IF_ERROR(validate_name("host", status.name()));
+    CO_RETURN_IF_ERROR(check_message_size(make_host_record(status)));
+  }
   CO_RETURN_IF_ERROR(wire::check_cluster_id("the data directory of host " + status.name(),
                                             ClusterId(status.cluster_id()),
                                             ClusterId(context_.inventory.cluster.cluster_id())));
@@ -132,7 +200,10 @@ Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostSta
     takeover_gate_.notify_host_returned();
   }
   run_leases_.record_report(host->record, status);
-  update_host(*host, status);
+  update_host(*host, status, has_changed);
+  host->last_status = complete_status;
+  host->base_sequence = has_changed ? status.status_sequence() : host->base_sequence;
+  host->last_status_time = get_time();
   // A host applies a lease only to the groups of its report.
   run_leases_.record_grant(status.name(),
                            status.groups().empty() ? context_.options.node_timeout : get_timeout(*host));
@@ -148,7 +219,9 @@ Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostSta
     if (host->health.get_address_check().begin_probe()) {
       tasks_.spawn(probe_address(host));
     }
-    reconciler_.compare_report(*host, status);
+    if (has_changed || !host->matching_report_hash) {
+      reconciler_.compare_report(*host, status);
+    }
   }
   wire::HostReportResponse response = make_response(*host, status);
   // The next leader must know the duration of the lease, and whether it is that of a restart.
@@ -160,13 +233,36 @@ Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostSta
   co_return std::move(response);
 }
 
-wire::HostReportResponse HostRegistry::make_response(const Host& host, const wire::HostStatus& status) const {
+wire::HostReportResponse HostRegistry::make_empty_response() const {
   wire::HostReportResponse response;
+  response.set_term_id(term_id_);
+  response.set_time_ns(get_time().time_since_epoch().count());
+  return response;
+}
+
+wire::HostReportResponse HostRegistry::make_response(Host& host, const wire::HostStatus& status) const {
+  wire::HostReportResponse response = make_empty_response();
+  response.set_needs_group_loads(host.record.is_cordoned());
   if (status.cluster_id() != 0 || is_cluster_id_stored(context_.inventory)) {
     response.set_cluster_id(context_.inventory.cluster.cluster_id());
   }
   response.set_run_lease_ns(get_timeout(host).count());
   response.set_min_status_time_ns(host.min_status_time_ns);
+  if (host.confirmation && host.confirmation->is_current) {
+    response.mutable_confirmed_group_ids()->Add(host.confirmation->group_ids.begin(),
+                                                host.confirmation->group_ids.end());
+  } else {
+    add_group_verdicts(host, status, response);
+  }
+  for (const StorageServer* server : sample_servers(context_.inventory, host.get_name())) {
+    *response.add_check_servers() = server->get_descriptor();
+  }
+  return response;
+}
+
+void HostRegistry::add_group_verdicts(Host& host, const wire::HostStatus& status,
+                                      wire::HostReportResponse& response) const {
+  std::vector<Group*> settled_groups;
   for (const wire::GroupStatus& reported : status.groups()) {
     const auto group = context_.inventory.find_group(GroupId(reported.group_id()));
     if (group && reported.state() == wire::GROUP_STATE_OPENING &&
@@ -184,15 +280,25 @@ wire::HostReportResponse HostRegistry::make_response(const Host& host, const wir
     } else if (is_only_owner(record, host.get_name()) &&
                !has_outdated_membership(context_.inventory, record, reported)) {
       response.add_confirmed_group_ids(reported.group_id());
+      // Only these verdicts depend on nothing but the group's record.
+      if (reported.state() == wire::GROUP_STATE_OWNED && !reported.has_membership_number_sum() &&
+          !record.has_unanswered_open()) {
+        settled_groups.push_back(group->get());
+      }
     }
     if (record.owner().host() == host.get_name() && record.has_unanswered_open() && !(*group)->is_busy()) {
       reconciler_.request_reconciliation((*group)->get_id());
     }
   }
-  for (const StorageServer* server : sample_servers(context_.inventory, host.get_name())) {
-    *response.add_check_servers() = server->get_descriptor();
+  if (std::ssize(settled_groups) == status.groups_size()) {
+    host.confirmation = std::make_shared<GroupConfirmation>();
+    host.confirmation->group_ids.assign(response.confirmed_group_ids().begin(),
+                                        response.confirmed_group_ids().end());
+    for (Group* group : settled_groups) {
+      group->revoke_confirmation();
+      group->confirmation = host.confirmation;
+    }
   }
-  return response;
 }
 
 // Two live processes with one name would each appear to have lost the other's VMs.
@@ -239,7 +345,7 @@ Task<> HostRegistry::probe_address(std::shared_ptr<Host> host) {
   }
 }
 
-void HostRegistry::update_host(Host& host, const wire::HostStatus& status) {
+void HostRegistry::update_record(Host& host, const wire::HostStatus& status) {
   stored::Host record = make_host_record(status);
   record.set_is_cordoned(host.record.is_cordoned());
   *record.mutable_cordon_owners() = host.record.cordon_owners();
@@ -261,6 +367,18 @@ void HostRegistry::update_host(Host& host, const wire::HostStatus& status) {
     *context_.inventory.edit_record(host) = std::move(record);
   }
   count_guest_faults(context_.inventory, host, status);
+}
+
+void HostRegistry::update_host(Host& host, const wire::HostStatus& status, bool has_changed) {
+  // Only the record's fields about run leases change without the status. An orphan needs another process.
+  if (has_changed || host.record.has_orphaned_run_lease() ||
+      host.record.run_lease_bound() != run_leases_.get_bound(status)) {
+    update_record(host, status);
+  }
+  if (has_changed) {
+    host.confirmation.reset();
+    record_group_states(host, status);
+  }
   host.platform = status.platform();
   base_read_bytes_ +=
       host.base_reads.record_value(status.cache().base_storage_read_bytes(), status.incarnation());
@@ -279,11 +397,6 @@ void HostRegistry::update_host(Host& host, const wire::HostStatus& status) {
 }
 
 void HostRegistry::update_state(Host& host, const wire::HostStatus& status) {
-  host.stall_reasons.clear();
-  host.vm_conditions.clear();
-  host.ended_guest_epochs.clear();
-  host.released_group_ids.clear();
-  host.running_group_ids.clear();
   const size_t unconfirmed_count = host.unconfirmed_group_ids.size();
   std::erase_if(host.unconfirmed_group_ids, [&](GroupId group_id) {
     const wire::GroupStatus* group = find_group_status(status, group_id);
@@ -293,27 +406,9 @@ void HostRegistry::update_state(Host& host, const wire::HostStatus& status) {
   if (host.unconfirmed_group_ids.size() != unconfirmed_count) {
     context_.inventory.notify_host_changed(host.get_name());
   }
-  host.unmanaged_domains.assign(status.unmanaged_domains().begin(), status.unmanaged_domains().end());
-  for (const wire::GroupStatus& group : status.groups()) {
-    // A stopping daemon closes its groups, and leaves their guests running.
-    if (!status.is_restarting() && (group.state() == wire::GROUP_STATE_CLOSING || has_guest_exited(group))) {
-      host.ended_guest_epochs[GroupId(group.group_id())] = Epoch(group.epoch());
-    }
-    if (group.state() == wire::GROUP_STATE_SWITCHING && group.is_vm_running()) {
-      host.released_group_ids.emplace(group.group_id());
-      if (const auto released = context_.inventory.find_group(GroupId(group.group_id()))) {
-        (*released)->releasing_hosts.insert(host.get_name());
-      }
-    }
-    if (group.state() == wire::GROUP_STATE_OWNED && group.is_vm_running()) {
-      host.running_group_ids.emplace(group.group_id());
-    }
-    if (group.vm_condition() != wire::VM_CONDITION_NORMAL) {
-      host.vm_conditions[GroupId(group.group_id())] = {group.vm_condition(),
-                                                       sanitize_reason(group.vm_reason())};
-    }
-    if (!group.io_stall_reason().empty()) {
-      host.stall_reasons[GroupId(group.group_id())] = sanitize_reason(group.io_stall_reason());
+  for (const GroupId group_id : host.released_group_ids) {
+    if (const auto released = context_.inventory.find_group(group_id)) {
+      (*released)->releasing_hosts.insert(host.get_name());
     }
   }
   host.health.record_unreachable_servers(list_denying_servers(context_.inventory, status));

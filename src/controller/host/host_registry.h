@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unordered_map>
+
 #include "controller/host/reconciler.h"
 
 namespace handoff::controller {
@@ -10,7 +12,10 @@ class HostRegistry {
   HostRegistry(const TermContext& context, HostClient& host_client, RunLeases& run_leases,
                TakeoverGate& takeover_gate, Reconciler& reconciler);
 
-  Task<Result<wire::HostReportResponse>> handle_report(wire::HostStatus status);
+  // Returns the answer to a report that must not be handled.
+  std::optional<wire::HostReportResponse> check_report(const wire::HostStatus& report);
+  // Precondition: check_report has accepted `report`, and the caller has not suspended since.
+  Task<Result<wire::HostReportResponse>> handle_report(wire::HostStatus report);
   // The base-image bytes that all hosts have read from storage during this term.
   uint64_t get_base_read_bytes() const { return base_read_bytes_; }
 
@@ -25,10 +30,15 @@ class HostRegistry {
   Task<Result<>> check_name_is_free(const wire::HostStatus& status);
   Task<Result<>> probe_new_process(const wire::HostStatus& status);
   Task<> probe_address(std::shared_ptr<Host> host);
-  void update_host(Host& host, const wire::HostStatus& status);
+  // has_changed is false if the stable fields of `status` are those of the host's previous report.
+  void update_host(Host& host, const wire::HostStatus& status, bool has_changed);
+  void update_record(Host& host, const wire::HostStatus& status);
   void update_state(Host& host, const wire::HostStatus& status);
+  wire::HostReportResponse make_empty_response() const;
   Duration get_timeout(const Host& host) const;
-  wire::HostReportResponse make_response(const Host& host, const wire::HostStatus& status) const;
+  wire::HostReportResponse make_response(Host& host, const wire::HostStatus& status) const;
+  void add_group_verdicts(Host& host, const wire::HostStatus& status,
+                          wire::HostReportResponse& response) const;
   Task<> detect_timeouts();
 
   const TermContext& context_;
@@ -36,7 +46,8 @@ class HostRegistry {
   RunLeases& run_leases_;
   TakeoverGate& takeover_gate_;
   Reconciler& reconciler_;
-  std::map<std::string, ReportOrder> report_orders_;
+  const uint64_t term_id_ = context_.generate_id();
+  std::unordered_map<std::string, ReportOrder> report_orders_;
   uint64_t base_read_bytes_ = 0;
   TaskScope tasks_;
 };

@@ -14,8 +14,7 @@ constexpr char kAbsentKey[] = "/handoff/absent";
 constexpr std::string_view kControllerPrefix = "/handoff/controllers/";
 // Version 0.2 lacks this second registration.
 constexpr std::string_view kCatalogReaderPrefix = "/handoff/catalog-readers/";
-constexpr std::string_view kCatalogMarkerKey = "/handoff/catalog";
-constexpr Duration kRenewalInterval = 500ms;
+constexpr Duration kCampaignInterval = 50ms;
 constexpr Duration kRetryInterval = 200ms;
 
 }  // namespace
@@ -28,14 +27,16 @@ std::string LeaderElection::format_leader_value(uint64_t commit_count) const {
 Task<Result<>> LeaderElection::acquire_leadership(bool replaces_own_name) {
   const TimePoint grant_time = get_time();
   CO_ASSIGN_OR_RETURN(lease_id_, co_await store_.grant_lease(kLeaderLeaseDuration));
-  lease_expiry_time_ = grant_time + kLeaderLeaseDuration;
-  tasks_.spawn(renew_lease_periodically());
+  lease_.emplace(lease_runner_, lease_id_, grant_time, loss_);
 
   // Unconditional, because the registration of an earlier lease can expire at any time.
-  const Transaction registration{kAbsentKey,
-                                 std::nullopt,
-                                 {{std::string(kControllerPrefix) + name_, address_, lease_id_},
-                                  {std::string(kCatalogReaderPrefix) + name_, description_, lease_id_}}};
+  Transaction registration{kAbsentKey,
+                           std::nullopt,
+                           {{std::string(kControllerPrefix) + name_, address_, lease_id_},
+                            {std::string(kCatalogReaderPrefix) + name_, description_, lease_id_}}};
+  for (const Entry& entry : registrations_) {
+    registration.mutations.push_back({entry.key, entry.value, lease_id_});
+  }
   CO_RETURN_IF_ERROR(co_await store_.commit(registration));
   CO_RETURN_IF_ERROR(co_await wait_for_controller_upgrades());
 
@@ -47,9 +48,24 @@ Task<Result<>> LeaderElection::acquire_leadership(bool replaces_own_name) {
     }
     const bool is_earlier_process = replaces_own_name && leader && leader->starts_with(name_ + ' ');
     campaign.expected_value = is_earlier_process ? leader : std::nullopt;
-    co_await sleep_for(is_earlier_process ? 0s : kRetryInterval);
+    if (leader && !is_earlier_process) {
+      CO_RETURN_IF_ERROR(co_await wait_until_leaderless());
+    }
   }
   co_return Failure(co_await loss_.wait());
+}
+
+// Unlike a campaign, a read costs etcd no write to its log.
+Task<Result<>> LeaderElection::wait_until_leaderless() {
+  while (!loss_.is_ready()) {
+    co_await sleep_for(kCampaignInterval);
+    CO_ASSIGN_OR_RETURN(const auto entries,
+                        co_await store_.read_page(kLeaderKey, std::string(kLeaderKey) + '\0'));
+    if (entries.empty() || entries.front().value.starts_with(name_ + ' ')) {
+      break;
+    }
+  }
+  co_return {};
 }
 
 // Its first term would create the catalog, and so leave the earlier version's controllers unable to lead.
@@ -75,26 +91,8 @@ Task<Result<>> LeaderElection::wait_for_controller_upgrades() {
   co_return Failure(co_await loss_.wait());
 }
 
-Task<> LeaderElection::renew_lease_periodically() {
-  while (true) {
-    co_await sleep_for(kRenewalInterval);
-    const TimePoint send_time = get_time();
-    const Result<> renewal =
-        co_await run_with_timeout(store_.renew_lease(lease_id_),
-                                  std::max<Duration>(0s, lease_expiry_time_ - send_time), "lease renewal");
-    if (renewal) {
-      lease_expiry_time_ = send_time + kLeaderLeaseDuration;
-    } else if (renewal.error().code == ErrorCode::kNotFound ||
-               get_time() + kRenewalInterval >= lease_expiry_time_) {
-      loss_.set_value(renewal.error());
-      co_return;
-    }
-  }
-}
-
 Task<> LeaderElection::release_lease() {
-  tasks_.cancel_all();
-  lease_expiry_time_ = TimePoint::min();
+  lease_.reset();
   if (lease_id_ != 0) {
     // After a failure the lease expires by itself.
     std::ignore = co_await run_with_timeout(store_.revoke_lease(lease_id_), 1s, "lease revocation");
@@ -106,7 +104,7 @@ Task<Result<>> LeaderElection::commit_as_leader(std::vector<Mutation> mutations)
   Transaction transaction{kLeaderKey, format_leader_value(commit_count_), std::move(mutations)};
   const std::string next_value = format_leader_value(++commit_count_);
   transaction.mutations.push_back({kLeaderKey, next_value, lease_id_});
-  const TimePoint deadline = get_time() + 2 * kLeaderLeaseDuration;
+  const TimePoint deadline = get_time() + 2 * kMaxLeaseRenewalGap;
   while (!loss_.is_ready()) {
     const auto leader = co_await store_.commit(transaction);
     if (leader && *leader == next_value) {

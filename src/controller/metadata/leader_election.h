@@ -1,11 +1,11 @@
 #pragma once
 
-#include "base/io/sync.h"
-#include "controller/metadata/metadata_store.h"
+#include "controller/metadata/lease_keeper.h"
 
 namespace handoff::controller {
 
-inline constexpr Duration kLeaderLeaseDuration = 5s;
+// Its value is a stored::CatalogMarker.
+inline constexpr char kCatalogMarkerKey[] = "/handoff/catalog";
 
 // One controller's candidacy under one lease. Once the lease or the leadership is lost, it never returns:
 // use a new object.
@@ -18,13 +18,20 @@ class LeaderElection {
         address_(std::move(address)),
         description_(std::move(description)) {}
 
+  // Both must precede acquire_leadership. The first adds a key that lasts as long as the registration.
+  // Without the second, the caller's event loop renews the lease.
+  void add_registration(Entry entry) { registrations_.push_back(std::move(entry)); }
+  void set_lease_runner(LeaseRunner runner) { lease_runner_ = std::move(runner); }
+
   // Registers the controller and waits until it is the leader. If replaces_own_name is set, it deposes a
   // leader of the same name at once, because that is an earlier process of this controller. Until there
   // is a catalog, it does not campaign while a controller of version 0.2 is registered.
   Task<Result<>> acquire_leadership(bool replaces_own_name);
   Task<Error> wait_until_lost() const { return loss_.wait(); }
-  // Whether etcd cannot have expired the lease yet. A process that was frozen learns of a loss only later.
-  bool is_lease_valid() const { return !loss_.is_ready() && get_time() < lease_expiry_time_; }
+  bool is_lost() const { return loss_.is_ready() || !lease_; }
+  // Whether etcd cannot have expired the lease yet. A loss is learned only later, and without one the lease
+  // can become valid again.
+  bool is_lease_valid() const { return !is_lost() && lease_->is_valid(); }
   // Lets a standby take over without waiting for the lease to expire.
   Task<> release_lease();
 
@@ -38,7 +45,8 @@ class LeaderElection {
 
  private:
   Task<Result<>> wait_for_controller_upgrades();
-  Task<> renew_lease_periodically();
+  // Also returns if the leader has this controller's name.
+  Task<Result<>> wait_until_leaderless();
   std::string format_leader_value(uint64_t commit_count) const;
 
   MetadataStore& store_;
@@ -46,11 +54,14 @@ class LeaderElection {
   std::string address_;
   std::string description_;
   int64_t lease_id_ = 0;
-  TimePoint lease_expiry_time_ = TimePoint::min();
+  std::vector<Entry> registrations_;
+  LeaseRunner lease_runner_ = [this](LeaseFunction function) -> Task<Result<>> {
+    co_return co_await function(store_);
+  };
   uint64_t commit_count_ = 0;
   Semaphore commit_mutex_{1};
   Future<Error> loss_;
-  TaskScope tasks_;
+  std::optional<LeaseKeeper> lease_;
 };
 
 }  // namespace handoff::controller

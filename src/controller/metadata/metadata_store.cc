@@ -8,13 +8,12 @@ namespace {
 // A smaller page has ended its range, or has so large values that they determine the cost.
 constexpr size_t kMinFullPageEntryCount = 100;
 
-// Returns the first key after all that start with `prefix`.
+}  // namespace
+
 std::string get_prefix_end(std::string prefix) {
   ++prefix.back();
   return prefix;
 }
-
-}  // namespace
 
 // etcd visits every key of a range, whatever the page's limit, so requests for the whole remainder would take
 // quadratic time. The requests after a page first exhaust each prefix that its keys share, longest first.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -69,6 +70,15 @@ struct StoreMember {
   std::optional<std::string> description{};
 };
 
+// The changes of a range of keys, in the order of their commits. It must not outlive its store.
+class ChangeStream {
+ public:
+  virtual ~ChangeStream() = default;
+
+  // Returns the next changes, or none at `deadline`. After an error, changes may have been missed.
+  virtual Task<Result<std::vector<Mutation>>> read_changes(TimePoint deadline) = 0;
+};
+
 // A linearizable key-value store with leases: etcd in production. Every call has a timeout. A call that
 // failed may have taken effect, or may still take effect later.
 class MetadataStore {
@@ -82,11 +92,17 @@ class MetadataStore {
 
   // Returns the first entries of [first_key, end_key) in key order; none only if the range is empty.
   virtual Task<Result<std::vector<Entry>>> read_page(std::string first_key, std::string end_key) = 0;
+  // Returns the changes of [first_key, end_key) from some time before the return on.
+  virtual Task<Result<std::unique_ptr<ChangeStream>>> watch_range(std::string first_key,
+                                                                  std::string end_key) = 0;
   // Returns the value of guard_key afterwards, whether or not the mutations were applied.
   virtual Task<Result<std::optional<std::string>>> commit(Transaction transaction) = 0;
 
   virtual Task<Result<std::vector<StoreMember>>> list_members() = 0;
 };
+
+// Returns the first key after all that start with `prefix`.
+std::string get_prefix_end(std::string prefix);
 
 // Returns every entry whose key starts with `prefix`, reading one page at a time.
 // Precondition: `prefix` ends with '/'.

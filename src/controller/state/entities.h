@@ -58,12 +58,25 @@ struct HostLoad {
   void add_demand(const ResourceRequest& demand, int sign = 1);
 };
 
+// The answer to a report of which every group was confirmed. Its host and those groups share it.
+struct GroupConfirmation {
+  std::vector<uint64_t> group_ids;
+  // No record of those groups has been edited or erased since.
+  bool is_current = true;
+};
+
 struct Host : StoredEntity<stored::Host> {
   v1::NodeState state = v1::NODE_STATE_DOWN;
   // The host has stopped reporting. A new leader starts with the state DOWN, but without this flag.
   bool is_timed_out = false;
   Condition timed_out;
   ReportHistory reports;
+  // The last report that was accepted in this term, with the stable fields of the one of base_sequence.
+  std::shared_ptr<wire::HostStatus> last_status;
+  uint64_t base_sequence = 0;
+  TimePoint last_status_time = TimePoint::min();
+  // For last_status, or null.
+  std::shared_ptr<GroupConfirmation> confirmation;
   HostHealth health;
   // As of the last report. It has a cause if and only if that report made the state UNHEALTHY.
   HostHealth::Diagnosis diagnosis;
@@ -128,6 +141,8 @@ struct StorageServer : StoredEntity<stored::StorageServer> {
   ReportHistory reports;
   AddressCheck address_check;
   CounterRate device_writes;
+  // Its index in Inventory::replica_table, once it has been a member of a log.
+  std::optional<uint32_t> table_index;
   // Its replicas must move to other servers.
   bool needs_replacement = false;
   // No unconfirmed replica waits for it.
@@ -154,12 +169,14 @@ struct StorageServer : StoredEntity<stored::StorageServer> {
 };
 
 struct Log : StoredEntity<stored::Log> {
-  // The members whose replica is missing or behind.
+  // The members whose replica is missing or behind. ReplicaTable::update_row must follow a change.
   std::vector<ServerId> lagging_server_ids;
   // Those of lagging_server_ids that are not known to lack their vote or a committed record.
   std::vector<ServerId> available_server_ids;
   // The servers whose log_ids contain this log.
   std::vector<ServerId> indexed_server_ids;
+  // Its row in Inventory::replica_table, unless it is deleted.
+  std::optional<uint32_t> row_index;
   // As a member last listed it.
   std::optional<uint64_t> live_bytes;
   // As a learner last listed it, under that membership number.
@@ -179,6 +196,8 @@ struct Image : StoredEntity<stored::Image> {
 
 struct Disk : StoredEntity<stored::Disk> {
   GroupId group_id;
+  // Its part of Inventory::provisioned_bytes.
+  uint64_t counted_size = 0;
 };
 
 struct Group : StoredEntity<stored::Group> {
@@ -207,8 +226,16 @@ struct Group : StoredEntity<stored::Group> {
   ResourceRequest demand;
   // As its host last reported it.
   wire::GroupLoad load;
+  // Null unless it is current.
+  std::shared_ptr<GroupConfirmation> confirmation;
 
   GroupId get_id() const { return GroupId(record.id()); }
+  // Inventory calls it for every write access to the record.
+  void revoke_confirmation() {
+    if (confirmation) {
+      std::exchange(confirmation, nullptr)->is_current = false;
+    }
+  }
   bool is_locked() const { return mutex.get_available_count() == 0; }
   bool is_busy() const { return is_locked() || migration; }
   // "vm" or "disk", and the name of the VM or of the standalone disk.

@@ -37,6 +37,15 @@ Result<Value*> find_value(EntityMap<std::string, Value>& values, std::string_vie
   return &entry->second;
 }
 
+template <typename Value>
+void set_membership(std::set<Value>& values, const Value& value, bool is_member) {
+  if (is_member) {
+    values.insert(value);
+  } else {
+    values.erase(value);
+  }
+}
+
 }  // namespace
 
 Result<std::shared_ptr<Host>> Inventory::find_host(const std::string& name) const {
@@ -178,7 +187,16 @@ void Inventory::delete_host(const std::string& name) {
   hosts.erase(name);
 }
 
-void Inventory::erase_log(LogId log_id) { erase_record(logs.extract(log_id).mapped().record); }
+void Inventory::erase_log(LogId log_id) {
+  erase_record(logs.at(log_id).record);
+  remove_log(log_id);
+}
+
+void Inventory::remove_log(LogId log_id) {
+  auto node = logs.extract(log_id);
+  set_log_servers(node.mapped(), {});
+  replica_table.remove_row(node.mapped());
+}
 
 void Inventory::erase_image(const std::string& name) { erase_record(images.extract(name).mapped().record); }
 
@@ -221,18 +239,21 @@ void Inventory::save_entity(Log& log) {
 }
 
 void Inventory::index_log(Log& log) {
+  set_log_servers(log, log.record.is_deleted() ? std::vector<ServerId>() : list_member_ids(log.record));
+  replica_table.update_row(log);
+}
+
+void Inventory::set_log_servers(Log& log, std::vector<ServerId> server_ids) {
   const LogId log_id{log.record.id()};
   const size_t data_log_count = log.record.has_group_id() ? 0 : 1;
-  std::vector<ServerId> member_ids =
-      log.record.is_deleted() ? std::vector<ServerId>() : list_member_ids(log.record);
   for (const ServerId server_id : log.indexed_server_ids) {
     StorageServer& server = servers.at(server_id);
-    if (!contains_value(member_ids, server_id)) {
+    if (!contains_value(server_ids, server_id)) {
       server.log_ids.erase(log_id);
     }
     server.data_log_counts[server.get_shard_index(log_id)] -= data_log_count;
   }
-  log.indexed_server_ids = std::move(member_ids);
+  log.indexed_server_ids = std::move(server_ids);
   for (const ServerId server_id : log.indexed_server_ids) {
     StorageServer& server = servers.at(server_id);
     server.log_ids.insert(log_id);
@@ -246,10 +267,25 @@ void Inventory::add_disk(stored::Disk record) {
   HANDOFF_CHECK(insertion, "{}", insertion.error().message);
 }
 
+void Inventory::save_entity(Disk& disk) {
+  index_disk(disk);
+  save_record(disk.record);
+}
+
+void Inventory::index_disk(Disk& disk) {
+  const uint64_t size = disk.record.volume().size();
+  provisioned_bytes += size - std::exchange(disk.counted_size, size);
+}
+
 void Inventory::erase_disk(const std::string& name) {
+  erase_record(disks.at(name).record);
+  remove_disk(name);
+}
+
+void Inventory::remove_disk(const std::string& name) {
   const auto node = disks.extract(name);
   const stored::Disk& record = node.mapped().record;
-  erase_record(record);
+  provisioned_bytes -= node.mapped().counted_size;
   if (!record.base_image().empty()) {
     images.at(record.base_image()).clone_names.erase(record.name());
   }
@@ -260,10 +296,12 @@ std::shared_ptr<Group> Inventory::add_group(stored::Group record) {
   save_record(record);
   const Result<> insertion = insert_record(std::move(record));
   HANDOFF_CHECK(insertion, "{}", insertion.error().message);
+  added_and_erased_group_ids_.insert(group_id);
   return groups.at(group_id);
 }
 
 void Inventory::save_entity(Group& group) {
+  group.revoke_confirmation();
   if (group.is_erased) {
     return;
   }
@@ -287,17 +325,38 @@ void Inventory::record_group_loads(const wire::HostStatus& status) {
 }
 
 void Inventory::erase_group(Group& group) {
+  erase_record(group.record);
+  added_and_erased_group_ids_.insert(group.get_id());
+  remove_group(group);
+}
+
+void Inventory::remove_group(Group& group) {
+  group.revoke_confirmation();
   const auto node = groups.extract(group.get_id());
   group.is_erased = true;
   set_group_hosts(group, {});
-  erase_record(group.record);
+  for (std::set<GroupId>* group_ids : {&unconfirmed_group_ids, &unsettled_vm_ids, &marked_vm_ids}) {
+    group_ids->erase(group.get_id());
+  }
   if (group.record.has_vm()) {
+    outdated_guest_names.erase(group.get_name());
     mac_addresses.remove_group(group);
     vms.erase(group.get_name());
   }
 }
 
 void Inventory::index_group(Group& group) {
+  set_membership(unconfirmed_group_ids, group.get_id(), group.record.needs_confirmation());
+  if (const wire::QemuMachine& machine = group.record.vm().qemu().machine(); group.record.has_vm()) {
+    const stored::Group& record = group.record;
+    set_membership(unsettled_vm_ids, group.get_id(),
+                   record.should_run() &&
+                       (!record.has_owner() || !record.opening_host().empty() || group.crash_count > 1));
+    set_membership(marked_vm_ids, group.get_id(), record.is_marked_for_start());
+    set_membership(
+        outdated_guest_names, group.get_name(),
+        group.record.has_owner() && machine.has_boot() && machine.boot().device_set_version() == 0);
+  }
   if (group.record.vm().has_qemu()) {
     group.demand.machine = group.record.vm().qemu().machine();
     group.demand.bridges = wire::list_bridge_requirements(group.record.vm().qemu());

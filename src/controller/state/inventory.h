@@ -4,6 +4,7 @@
 #include "controller/state/host_placement.h"
 #include "controller/state/mac_address_index.h"
 #include "controller/state/record_keys.h"
+#include "controller/state/replica_table.h"
 
 namespace handoff::controller {
 
@@ -28,6 +29,12 @@ class Inventory {
   // Erases each unusable HistoryRecord, and fails at any other unusable record. `records` must not change
   // until it returns.
   Task<Result<>> load_records(const RecordMap& records);
+  // The steps of load_records, for a standby. The first loads the kinds whose count grows with the fleet. The
+  // second makes those equal to `records`, which differ only at changed_keys. It fails for a change that it
+  // cannot apply, and the inventory is unusable then. The third loads the other kinds, without suspending.
+  Task<Result<>> preload_records(const RecordMap& records);
+  Task<Result<>> update_preloaded_records(const RecordMap& records, std::set<std::string> changed_keys);
+  Task<Result<>> finish_loading(const RecordMap& records);
 
   // MetadataWriter describes these. Precondition of the first two: no RecordEditor exists.
   Task<> sync();
@@ -73,6 +80,10 @@ class Inventory {
   static Record& edit_without_saving(StoredEntity<Record>& entity) {
     return entity.record_;
   }
+  static stored::Group& edit_without_saving(Group& group) {
+    group.revoke_confirmation();
+    return group.record_;
+  }
   v1::Migration& edit_without_saving(const v1::Migration& migration);
   void save_pending_changes(auto& entity) { save_entity(entity); }
 
@@ -99,6 +110,10 @@ class Inventory {
   // `observer`, which may be null, is called after each edit of a group.
   void set_group_observer(std::function<void(const Group&)> observer) {
     group_observer_ = std::move(observer);
+  }
+  // Returns the groups that were added or erased since the last call.
+  std::set<GroupId> take_added_and_erased_group_ids() {
+    return std::exchange(added_and_erased_group_ids_, {});
   }
   // Copies status.group_loads to Group::load.
   void record_group_loads(const wire::HostStatus& status);
@@ -146,6 +161,18 @@ class Inventory {
   // cluster.cluster_id is not yet durable, so no node may adopt it.
   bool has_unsynced_cluster_id = false;
 
+  // The sum of the sizes of all disks.
+  uint64_t provisioned_bytes = 0;
+  // The groups with needs_confirmation.
+  std::set<GroupId> unconfirmed_group_ids;
+  // The VMs that should run, and have no owner, are being opened, or had crashed repeatedly at their last
+  // edit.
+  std::set<GroupId> unsettled_vm_ids;
+  // The VMs with is_marked_for_start.
+  std::set<GroupId> marked_vm_ids;
+  // The names of the running VMs that the first build of version 0.1 has booted.
+  std::set<std::string> outdated_guest_names;
+  ReplicaTable replica_table{servers};
   MacAddressIndex mac_addresses;
   // Has the default policy.
   HostSelector host_selector;
@@ -169,10 +196,12 @@ class Inventory {
   void save_entity(Rollout& rollout) = delete;
   void save_entity(Host& host);
   void save_entity(Log& log);
+  void save_entity(Disk& disk);
   void save_entity(Group& group);
 
   template <typename Record>
-  Task<Result<>> load_kind(const RecordMap& records);
+  Result<> load_record(const std::string& key, const std::string& value);
+  Task<Result<>> load_kinds(const RecordMap& records, bool are_preloaded);
   // Each kind refers only to the kinds before it.
   struct Kind;
   static std::vector<Kind> list_kinds();
@@ -194,10 +223,19 @@ class Inventory {
   Result<> insert_record(stored::RecentVmEvents record);
   Result<> insert_record(stored::VmEventChunk record);
   Result<> check_logs_exist(const stored::Volume& volume) const;
+  // Prepares for the insertion of the record's next value, or for its absence. `id` is the end of its key.
+  template <typename Record>
+  Result<> unload_record(const std::string& id, bool has_next_value);
 
   // Sets Group::demand, and the group of each disk.
   Result<> index_resources(Group& group);
   void index_log(Log& log);
+  void set_log_servers(Log& log, std::vector<ServerId> server_ids);
+  void index_disk(Disk& disk);
+  // These undo insert_record, and queue no write.
+  void remove_log(LogId log_id);
+  void remove_disk(const std::string& name);
+  void remove_group(Group& group);
   void index_group(Group& group);
   void set_group_hosts(Group& group, std::set<std::string> host_names);
   // A `sign` of -1 removes the group's demand from its hosts.
@@ -206,6 +244,7 @@ class Inventory {
   MetadataWriter& writer_;
   int editor_count_ = 0;
   std::function<void(const Group&)> group_observer_;
+  std::set<GroupId> added_and_erased_group_ids_;
 };
 
 }  // namespace handoff::controller

@@ -1,5 +1,9 @@
 // Builds the inventory and its indexes from stored records.
 
+#include <boost/range/adaptor/reversed.hpp>
+#include <charconv>
+#include <ranges>
+
 #include "base/common/log.h"
 #include "controller/state/cordons.h"
 #include "controller/state/inventory.h"
@@ -7,46 +11,95 @@
 namespace handoff::controller {
 
 template <typename Record>
-Task<Result<>> Inventory::load_kind(const RecordMap& records) {
-  const std::string prefix = format_key_prefix<Record>();
-  RecordPacer pacer;
-  for (auto entry = records.lower_bound(prefix); entry != records.end() && entry->first.starts_with(prefix);
-       ++entry) {
-    const auto& [key, value] = *entry;
-    Record record;
-    const bool is_malformed = !record.ParseFromString(value) || format_key(record) != key;
-    const Result<> insertion = is_malformed ? make_error(ErrorCode::kCorruption, "it is malformed")
-                                            : insert_record(std::move(record));
-    if (!insertion && HistoryRecord<Record>) {
-      log_warning("erasing an unusable history record: key={} error={}", key, insertion.error().message);
-      writer_.write({key, std::nullopt});
-    } else if (!insertion) {
-      co_return make_error(ErrorCode::kCorruption, "unusable record: key={}: {}", key,
-                           insertion.error().message);
-    }
-    co_await pacer.count_record();
+Result<> Inventory::load_record(const std::string& key, const std::string& value) {
+  Record record;
+  const bool is_malformed = !record.ParseFromString(value) || format_key(record) != key;
+  const Result<> insertion =
+      is_malformed ? make_error(ErrorCode::kCorruption, "it is malformed") : insert_record(std::move(record));
+  if (!insertion && HistoryRecord<Record>) {
+    log_warning("erasing an unusable history record: key={} error={}", key, insertion.error().message);
+    writer_.write({key, std::nullopt});
+  } else if (!insertion) {
+    return make_error(ErrorCode::kCorruption, "unusable record: key={}: {}", key, insertion.error().message);
   }
-  co_return {};
+  return {};
+}
+
+// The entities that others refer to are updated in place, and only by the changes that leave those valid.
+template <typename Record>
+Result<> Inventory::unload_record(const std::string& id, bool has_next_value) {
+  uint64_t number = 0;
+  const char* const number_end = std::from_chars(id.data(), id.data() + id.size(), number).ptr;
+  if constexpr (std::same_as<Record, stored::Host> || std::same_as<Record, stored::StorageServer>) {
+    if (!has_next_value) {
+      return make_error(ErrorCode::kFailedPrecondition, "the record of a node was erased: id={}", id);
+    }
+  } else if constexpr (std::same_as<Record, stored::Log>) {
+    if (const auto log = logs.find(LogId(number)); log != logs.end()) {
+      const auto has_log = [&](const auto& parents, const std::string& name) {
+        const auto parent = parents.find(name);
+        return parent != parents.end() && contains_value(parent->second.record.volume().log_ids(), number);
+      };
+      const stored::Log& record = log->second.record;
+      if (!has_next_value && (has_log(disks, record.disk()) || has_log(images, record.image()))) {
+        return make_error(ErrorCode::kFailedPrecondition, "a log of a volume was erased: log_id={}", id);
+      }
+      remove_log(log->first);
+    }
+  } else if constexpr (std::same_as<Record, stored::Image>) {
+    if (const auto image = images.find(id); image != images.end() && image->second.clone_names.empty()) {
+      images.erase(id);
+    } else if (image != images.end()) {
+      return make_error(ErrorCode::kFailedPrecondition, "an image with clones has changed: name={}", id);
+    }
+  } else if constexpr (std::same_as<Record, stored::Disk>) {
+    if (disks.contains(id)) {
+      remove_disk(id);
+    }
+  } else if constexpr (std::same_as<Record, stored::Group>) {
+    if (const auto group = find_group(GroupId(number))) {
+      for (const std::string& disk_name : (*group)->record.disks()) {
+        if (const auto disk = find_disk(disk_name); disk && (*disk)->group_id == number) {
+          (*disk)->group_id = {};
+        }
+      }
+      remove_group(**group);
+    }
+  } else if constexpr (std::same_as<Record, stored::RecentVmEvents>) {
+    recent_vm_events.erase(GroupId(number));
+  } else {
+    static_assert(std::same_as<Record, stored::VmEventChunk>);
+    uint64_t index = 0;
+    std::from_chars(std::min(number_end + 1, id.data() + id.size()), id.data() + id.size(), index);
+    vm_event_chunks.erase({GroupId(number), index});
+  }
+  return {};
 }
 
 struct Inventory::Kind {
   template <typename Record>
   static Kind create() {
-    return {format_key_prefix<Record>(), &Inventory::load_kind<Record>};
+    return {format_key_prefix<Record>(), &Inventory::load_record<Record>};
+  }
+  template <typename Record>
+  static Kind create_preloaded() {
+    return {format_key_prefix<Record>(), &Inventory::load_record<Record>, &Inventory::unload_record<Record>};
   }
 
   std::string key_prefix;
-  Task<Result<>> (Inventory::*load)(const RecordMap&);
+  Result<> (Inventory::*load)(const std::string& key, const std::string& value);
+  // Null unless the kind is preloaded. A preloaded kind refers to no other one.
+  Result<> (Inventory::*unload)(const std::string& id, bool has_next_value) = nullptr;
 };
 
 std::vector<Inventory::Kind> Inventory::list_kinds() {
   return {Kind::create<stored::Cluster>(),
-          Kind::create<stored::Host>(),
-          Kind::create<stored::StorageServer>(),
-          Kind::create<stored::Log>(),
-          Kind::create<stored::Image>(),
-          Kind::create<stored::Disk>(),
-          Kind::create<stored::Group>(),
+          Kind::create_preloaded<stored::Host>(),
+          Kind::create_preloaded<stored::StorageServer>(),
+          Kind::create_preloaded<stored::Log>(),
+          Kind::create_preloaded<stored::Image>(),
+          Kind::create_preloaded<stored::Disk>(),
+          Kind::create_preloaded<stored::Group>(),
           Kind::create<v1::Migration>(),
           Kind::create<v1::Drain>(),
           Kind::create<stored::DrainHost>(),
@@ -55,8 +108,8 @@ std::vector<Inventory::Kind> Inventory::list_kinds() {
           Kind::create<stored::Command>(),
           Kind::create<v1::AuditEvent>(),
           Kind::create<stored::LoadChunk>(),
-          Kind::create<stored::RecentVmEvents>(),
-          Kind::create<stored::VmEventChunk>()};
+          Kind::create_preloaded<stored::RecentVmEvents>(),
+          Kind::create_preloaded<stored::VmEventChunk>()};
 }
 
 std::vector<std::string> Inventory::list_key_prefixes() {
@@ -65,10 +118,75 @@ std::vector<std::string> Inventory::list_key_prefixes() {
   return prefixes;
 }
 
-Task<Result<>> Inventory::load_records(const RecordMap& records) {
+Task<Result<>> Inventory::load_kinds(const RecordMap& records, bool are_preloaded) {
+  RecordPacer pacer;
   for (const Kind& kind : list_kinds()) {
-    CO_RETURN_IF_ERROR(co_await (this->*kind.load)(records));
+    if ((kind.unload != nullptr) != are_preloaded) {
+      continue;
+    }
+    for (auto entry = records.lower_bound(kind.key_prefix);
+         entry != records.end() && entry->first.starts_with(kind.key_prefix); ++entry) {
+      CO_RETURN_IF_ERROR((this->*kind.load)(entry->first, entry->second));
+      if (are_preloaded) {
+        co_await pacer.count_record();
+      }
+    }
   }
+  co_return {};
+}
+
+Task<Result<>> Inventory::load_records(const RecordMap& records) {
+  CO_RETURN_IF_ERROR(co_await preload_records(records));
+  co_return co_await finish_loading(records);
+}
+
+Task<Result<>> Inventory::preload_records(const RecordMap& records) {
+  // A later format is the cause to report, and not the first record that uses it.
+  if (const auto entry = records.find(format_key(cluster)); entry != records.end()) {
+    CO_RETURN_IF_ERROR(load_record<stored::Cluster>(entry->first, entry->second));
+    cluster_.record_.Clear();
+  }
+  co_return co_await load_kinds(records, /*are_preloaded=*/true);
+}
+
+Task<Result<>> Inventory::update_preloaded_records(const RecordMap& records,
+                                                   std::set<std::string> changed_keys) {
+  const auto list_keys = [&](const std::string& prefix) {
+    return std::ranges::subrange(changed_keys.lower_bound(prefix),
+                                 changed_keys.lower_bound(get_prefix_end(prefix)));
+  };
+  // The demand of a group follows from its disks.
+  const std::string disk_prefix = format_key_prefix<stored::Disk>();
+  std::vector<std::string> group_keys;
+  for (const std::string& key : list_keys(disk_prefix)) {
+    if (const auto disk = find_disk(key.substr(disk_prefix.size())); disk && (*disk)->group_id != 0) {
+      group_keys.push_back(format_key(groups.at((*disk)->group_id)->record));
+    }
+  }
+  changed_keys.insert(group_keys.begin(), group_keys.end());
+
+  std::vector<Kind> kinds = list_kinds();
+  std::erase_if(kinds, [](const Kind& kind) { return kind.unload == nullptr; });
+  RecordPacer pacer;
+  for (const Kind& kind : boost::adaptors::reverse(kinds)) {
+    for (const std::string& key : list_keys(kind.key_prefix)) {
+      CO_RETURN_IF_ERROR((this->*kind.unload)(key.substr(kind.key_prefix.size()), records.contains(key)));
+      co_await pacer.count_record();
+    }
+  }
+  for (const Kind& kind : kinds) {
+    for (const std::string& key : list_keys(kind.key_prefix)) {
+      if (const auto entry = records.find(key); entry != records.end()) {
+        CO_RETURN_IF_ERROR((this->*kind.load)(key, entry->second));
+      }
+      co_await pacer.count_record();
+    }
+  }
+  co_return {};
+}
+
+Task<Result<>> Inventory::finish_loading(const RecordMap& records) {
+  CO_RETURN_IF_ERROR(co_await load_kinds(records, /*are_preloaded=*/false));
   for (const auto& [name, disk] : disks) {
     if (disk.group_id == 0) {
       co_return make_error(ErrorCode::kCorruption, "no record has the group of disk {}", name);
@@ -102,17 +220,33 @@ Result<> Inventory::insert_record(stored::Cluster record) {
 }
 
 Result<> Inventory::insert_record(stored::Host record) {
+  const std::string name = record.name();
   if (record.is_deleted()) {
-    deleted_host_names.insert(record.name());
-    return {};
+    if (hosts.contains(name) && !hosts.at(name)->group_ids.empty()) {
+      return make_error(ErrorCode::kFailedPrecondition, "the deleted host has groups");
+    }
+    deleted_host_names.insert(name);
+    hosts.erase(name);
+  } else {
+    // The groups that name it were indexed without it.
+    if (deleted_host_names.contains(name)) {
+      return make_error(ErrorCode::kFailedPrecondition, "the deleted host has rejoined");
+    }
+    auto& host = hosts[name];
+    host = host ? host : std::make_shared<Host>();
+    host->record_ = std::move(record);
   }
-  auto& host = hosts[record.name()] = std::make_shared<Host>();
-  host->record_ = std::move(record);
+  notify_host_changed(name);
   return {};
 }
 
 Result<> Inventory::insert_record(stored::StorageServer record) {
-  servers[ServerId(record.status().server().server_id())].record_.Swap(&record);
+  StorageServer& server = servers[ServerId(record.status().server().server_id())];
+  if (!server.log_ids.empty() &&
+      server.get_descriptor().shard_count() != record.status().server().shard_count()) {
+    return make_error(ErrorCode::kFailedPrecondition, "the shard_count of a server with logs has changed");
+  }
+  server.record_ = std::move(record);
   return {};
 }
 
@@ -151,7 +285,9 @@ Result<> Inventory::insert_record(stored::Disk record) {
     ASSIGN_OR_RETURN(Image* const image, find_image(record.base_image()));
     image->clone_names.insert(record.name());
   }
-  disks[record.name()].record_.Swap(&record);
+  Disk& disk = disks[record.name()];
+  disk.record_ = std::move(record);
+  index_disk(disk);
   return {};
 }
 

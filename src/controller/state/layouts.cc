@@ -1,6 +1,7 @@
 #include "controller/state/layouts.h"
 
 #include "controller/state/group_record.h"
+#include "protocol/layout_digest.h"
 #include "protocol/membership.h"
 
 namespace handoff::controller {
@@ -188,6 +189,31 @@ wire::GroupLayout build_group_layout(const Inventory& inventory, const stored::G
     *layout.add_disks() = build_disk_layout(inventory, inventory.disks.at(disk_name).record);
   }
   return layout;
+}
+
+uint64_t compute_layout_digest(const Inventory& inventory, const stored::Group& group) {
+  uint64_t digest = 0;
+  const auto add_log = [&](uint64_t log_id) {
+    const Log& log = inventory.logs.at(LogId(log_id));
+    wire::LogLayoutVersion version{log.get_id(), log.record.membership_number()};
+    for (const ServerId server_id : log.indexed_server_ids) {
+      const StorageServer& server = inventory.servers.at(server_id);
+      version.address_version_sum += server.get_descriptor().address_version();
+      version.declared_lost_id_sum += is_declared_lost(server, log.record) ? uint64_t{server_id} : 0;
+    }
+    digest += wire::hash_log_layout(version);
+  };
+  if (has_ownership_log(inventory, group)) {
+    add_log(group.ownership_log_id());
+  }
+  for (const std::string& disk_name : group.disks()) {
+    const stored::Disk& disk = inventory.disks.at(disk_name).record;
+    std::ranges::for_each(disk.volume().log_ids(), add_log);
+    if (!disk.base_image().empty()) {
+      std::ranges::for_each(inventory.images.at(disk.base_image()).record.volume().log_ids(), add_log);
+    }
+  }
+  return digest;
 }
 
 }  // namespace handoff::controller

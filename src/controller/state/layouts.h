@@ -21,6 +21,8 @@ wire::LogLayout build_labeled_log_layout(const Inventory& inventory, LogId log_i
 
 // The result has no ownership log unless has_ownership_log is true.
 wire::GroupLayout build_group_layout(const Inventory& inventory, const stored::Group& group);
+// Returns the GroupStatus.layout_digest of a host that has the group's current layout.
+uint64_t compute_layout_digest(const Inventory& inventory, const stored::Group& group);
 bool has_ownership_log(const Inventory& inventory, const stored::Group& group);
 std::vector<LogId> list_data_log_ids(const Inventory& inventory, const stored::Group& group);
 // Returns the last record of a log to which no owner may append.

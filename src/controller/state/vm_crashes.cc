@@ -28,8 +28,10 @@ void count_guest_faults(Inventory& inventory, Host& host, const wire::HostStatus
   std::map<uint64_t, uint64_t> previous_counts(counted_faults.begin(), counted_faults.end());
   std::map<uint64_t, uint64_t> counts;
   for (const wire::GroupStatus& reported : status.groups()) {
-    if (const auto group = inventory.find_group(GroupId(reported.group_id()));
-        group && reported.vm_fault_count() > 0) {
+    if (reported.vm_fault_count() == 0) {
+      continue;
+    }
+    if (const auto group = inventory.find_group(GroupId(reported.group_id()))) {
       const uint64_t count = counts[reported.group_id()] = reported.vm_fault_count();
       if (const uint64_t previous_count = previous_counts[reported.group_id()]; count != previous_count) {
         // A lower count is that of a new copy of the VM.

@@ -7,6 +7,7 @@ namespace handoff::controller {
 namespace {
 
 constexpr size_t kMaxConcurrentUpdateCount = 256;
+constexpr size_t kDigestCountPerTurn = 64;
 
 }  // namespace
 
@@ -38,7 +39,10 @@ void LayoutPublisher::handle_report(const wire::HostStatus& status) {
   if (std::exchange(incarnations_[status.name()], Incarnation(status.incarnation())) !=
       status.incarnation()) {
     for (const wire::GroupStatus& group : status.groups()) {
-      publish_group(GroupId(group.group_id()));
+      reported_digests_.emplace_back(group.group_id(), group.layout_digest());
+    }
+    if (digest_check_.empty()) {
+      digest_check_.spawn(check_reported_digests());
     }
   }
   for (const wire::GroupStatus& reported : status.groups()) {
@@ -51,6 +55,22 @@ void LayoutPublisher::handle_report(const wire::HostStatus& status) {
         group && !(*group)->hosts.contains(status.name())) {
       unrecorded_hosts_[group_id].insert(status.name());
       updates_.enqueue(group_id);
+    }
+  }
+}
+
+// It yields to the other first reports, for which the API waits.
+Task<> LayoutPublisher::check_reported_digests() {
+  for (size_t count = 1; !reported_digests_.empty(); ++count) {
+    const auto [group_id, digest] = reported_digests_.front();
+    reported_digests_.pop_front();
+    // A command of the previous leader may be delivering an older layout to a busy group.
+    if (const auto group = inventory_.find_group(group_id);
+        group && ((*group)->is_busy() || compute_layout_digest(inventory_, (*group)->record) != digest)) {
+      publish_group(group_id);
+    }
+    if (count % kDigestCountPerTurn == 0) {
+      co_await sleep_for(0s);
     }
   }
 }

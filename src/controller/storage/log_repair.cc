@@ -181,6 +181,7 @@ Task<Result<>> LogRepair::synchronize_replicas() {
       [&](ServerId server_id) { return dependencies_.health.is_available_replica(*log, server_id); });
   log->available_server_ids = std::move(available_ids);
   log->lagging_server_ids = report.failed_server_ids;
+  inventory_.replica_table.update_row(*log);
   for (const ServerId server_id : report.current_server_ids) {
     const bool was_lost = log->record.lost_member_id() == server_id;
     if (was_lost || log->record.recovered_positions().contains(uint64_t{server_id})) {

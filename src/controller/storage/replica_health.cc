@@ -27,36 +27,82 @@ bool ReplicaHealthTracker::has_healthy_quorum(const Log& log,
   });
 }
 
+ReplicaHealthTracker::ServerHealth ReplicaHealthTracker::classify_server(const StorageServer& server) const {
+  if (!server.is_up()) {
+    return ServerHealth::kDown;
+  }
+  const auto listed = listed_shards_.find(server.get_id());
+  if (listed == listed_shards_.end() || listed->second.empty()) {
+    return ServerHealth::kUnlisted;
+  }
+  return listed->second.size() == server.get_descriptor().shard_count() ? ServerHealth::kCurrent
+                                                                        : ServerHealth::kDependsOnShard;
+}
+
+ReplicaHealthTracker::LogHealth ReplicaHealthTracker::classify_log(const Log& log) const {
+  if (std::ranges::all_of(log.indexed_server_ids, [&](ServerId id) { return is_current_replica(log, id); })) {
+    return LogHealth::kCurrent;
+  }
+  // A replica that is not listed makes the log degraded, but does not prove it unavailable.
+  const auto has_majority = [&](const auto& server_ids) {
+    const auto is_available = [&](uint64_t server_id) {
+      return is_available_replica(log, ServerId(server_id));
+    };
+    return 2 * std::ranges::count_if(server_ids, is_available) > server_ids.size();
+  };
+  return has_majority(log.record.member_ids()) &&
+                 (log.record.next_member_ids().empty() || has_majority(log.record.next_member_ids()))
+             ? LogHealth::kDegraded
+             : LogHealth::kUnavailable;
+}
+
 v1::ReplicaHealth ReplicaHealthTracker::compute_health() const {
-  v1::ReplicaHealth health;
   const FailureDomains domains(inventory_);
-  const bool are_all_members_up = std::ranges::all_of(inventory_.servers, [this](const auto& entry) {
-    const auto listed = listed_shards_.find(entry.first);
-    return entry.second.log_ids.empty() ||
-           (entry.second.is_up() && listed != listed_shards_.end() &&
-            listed->second.size() == entry.second.get_descriptor().shard_count());
-  });
-  for (const auto& [log_id, log] : inventory_.logs) {
-    if (log.record.is_deleted()) {
-      continue;
+  const auto servers = inventory_.replica_table.get_servers();
+  std::vector<ServerHealth> server_healths;
+  // By the indexes of two servers.
+  std::vector<uint8_t> conflicts(servers.size() * servers.size());
+  for (size_t first = 0; first < servers.size(); ++first) {
+    server_healths.push_back(classify_server(*servers[first]));
+    for (size_t second = 0; second < first; ++second) {
+      conflicts[first * servers.size() + second] = conflicts[second * servers.size() + first] =
+          domains.are_in_same_domain(*servers[first], *servers[second]) ? 1 : 0;
     }
-    health.set_log_count(health.log_count() + 1);
-    const bool is_misplaced = domains.is_misplaced(log.record);
+  }
+  const auto classify_row = [&](const ReplicaTable::Row& row) {
+    const auto count_members = [&](ServerHealth health) -> size_t {
+      return std::ranges::count(row.server_indexes, health,
+                                [&](uint32_t index) { return server_healths[index]; });
+    };
+    if (row.is_regular && count_members(ServerHealth::kCurrent) == wire::kReplicaCount) {
+      return LogHealth::kCurrent;
+    }
+    if (!row.is_regular || count_members(ServerHealth::kDependsOnShard) > 0) {
+      return classify_log(*row.log);
+    }
+    return 2 * count_members(ServerHealth::kDown) < wire::kReplicaCount ? LogHealth::kDegraded
+                                                                        : LogHealth::kUnavailable;
+  };
+  const auto is_row_misplaced = [&](const ReplicaTable::Row& row) {
+    if (!row.is_regular) {
+      return domains.is_misplaced(row.log->record);
+    }
+    const auto [first, second, third] = row.server_indexes;
+    return (conflicts[first * servers.size() + second] | conflicts[first * servers.size() + third] |
+            conflicts[second * servers.size() + third]) != 0;
+  };
+  v1::ReplicaHealth health;
+  health.set_log_count(inventory_.replica_table.get_rows().size());
+  for (const ReplicaTable::Row& row : inventory_.replica_table.get_rows()) {
+    const LogHealth log_health = classify_row(row);
+    const bool is_misplaced = is_row_misplaced(row);
     health.set_misplaced_log_count(health.misplaced_log_count() + (is_misplaced ? 1 : 0));
-    if ((are_all_members_up && log.lagging_server_ids.empty()) ||
-        std::ranges::all_of(log.indexed_server_ids,
-                            [&](ServerId id) { return is_current_replica(log, id); })) {
-      health.set_degraded_log_count(health.degraded_log_count() + (is_misplaced ? 1 : 0));
-      continue;
-    }
-    health.set_unhealthy_log_count(health.unhealthy_log_count() + 1);
-    // A replica that is not listed makes the log degraded, but does not prove it unavailable.
-    if (wire::has_quorum(build_log_layout(inventory_, log_id).membership(), [&](const auto& server) {
-          return is_available_replica(log, ServerId(server.server_id()));
-        })) {
-      health.set_degraded_log_count(health.degraded_log_count() + 1);
-    } else {
+    health.set_unhealthy_log_count(health.unhealthy_log_count() +
+                                   (log_health != LogHealth::kCurrent ? 1 : 0));
+    if (log_health == LogHealth::kUnavailable) {
       health.set_unavailable_log_count(health.unavailable_log_count() + 1);
+    } else if (log_health == LogHealth::kDegraded || is_misplaced) {
+      health.set_degraded_log_count(health.degraded_log_count() + 1);
     }
   }
   return health;

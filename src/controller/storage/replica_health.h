@@ -18,11 +18,17 @@ class ReplicaHealthTracker {
   bool is_available_replica(const Log& log, ServerId server_id) const;
   // Whether a quorum of current replicas is on servers that are up and not in excluded_server_ids.
   bool has_healthy_quorum(const Log& log, const std::set<ServerId>& excluded_server_ids) const;
-  // Leaves repairing_log_count at 0. Takes time proportional to the number of logs.
+  // Leaves repairing_log_count at 0. Takes a few nanoseconds for each regular row of the ReplicaTable.
   v1::ReplicaHealth compute_health() const;
 
  private:
+  // What holds for every replica of a server that does not lag.
+  enum class ServerHealth : uint8_t { kCurrent, kUnlisted, kDown, kDependsOnShard };
+  enum class LogHealth { kCurrent, kDegraded, kUnavailable };
+
   bool is_current_replica(const Log& log, ServerId server_id) const;
+  ServerHealth classify_server(const StorageServer& server) const;
+  LogHealth classify_log(const Log& log) const;
 
   const Inventory& inventory_;
   std::map<ServerId, std::set<uint64_t>> listed_shards_;

@@ -266,6 +266,7 @@ void ReplicaScanner::check_replicas(const StorageServer& server, const Listing& 
       }
       repair_.request_repair(log_id);
     }
+    context_.inventory.replica_table.update_row(log);
   }
 }
 

@@ -82,6 +82,7 @@ bool ShardRecovery::handle_offline_shard(const StorageServer& server, const wire
     Log& log = context_.inventory.logs.at(log_id);
     if (!contains_value(log.lagging_server_ids, server.get_id())) {
       log.lagging_server_ids.push_back(server.get_id());
+      context_.inventory.replica_table.update_row(log);
     }
     is_redundant = is_redundant && repair_.has_healthy_quorum(log, {});
   }

@@ -8,6 +8,7 @@
 #include "controller/storage/storage_admission.h"
 #include "protocol/cluster_id.h"
 #include "protocol/enum_names.h"
+#include "protocol/host_reporter.h"
 #include "protocol/limits.h"
 #include "protocol/witnesses.h"
 
@@ -87,15 +88,20 @@ bool StorageRegistry::can_generate_cluster_id() {
          (context_.options.is_new_cluster || get_time() >= *first_report_time_ + kClusterIdDelay);
 }
 
-void StorageRegistry::record_witnesses(const wire::Witnesses& witnesses) {
-  for (const wire::ServerWitness& witness : witnesses) {
+std::set<ServerId> StorageRegistry::record_witnesses(const wire::HostStatus& report) {
+  std::set<ServerId> unknown_ids;
+  wire::visit_witnesses(report, [&](const wire::ServerWitness& witness) {
     const auto server = inventory_.servers.find(ServerId(witness.server_id()));
-    if (server != inventory_.servers.end() && witness.durable_counter() > 0 &&
-        witness.shard_index() < server->second.get_descriptor().shard_count() &&
-        wire::merge_witness(*Inventory::edit_without_saving(server->second).mutable_witnesses(), witness)) {
+    if (server == inventory_.servers.end() ||
+        witness.shard_index() >= server->second.get_descriptor().shard_count()) {
+      unknown_ids.emplace(witness.server_id());
+    } else if (witness.durable_counter() > 0 &&
+               wire::merge_witness(*Inventory::edit_without_saving(server->second).mutable_witnesses(),
+                                   witness)) {
       histories_[server->first].has_unsaved_witnesses = true;
     }
-  }
+  });
+  return unknown_ids;
 }
 
 void StorageRegistry::update_witnesses(StorageServer& server, wire::StorageStatus& status) {

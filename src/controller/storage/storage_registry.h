@@ -13,8 +13,9 @@ class StorageRegistry {
                   ReplicaScanner& scanner);
 
   Task<Result<wire::StorageReportResponse>> handle_report(wire::StorageStatus status);
-  // Adds a host's witnesses to the servers' records. It ignores those of unknown servers and shards.
-  void record_witnesses(const google::protobuf::RepeatedPtrField<wire::ServerWitness>& witnesses);
+  // Adds a host's witnesses to the servers' records. It ignores those of unknown servers and shards, and
+  // returns the IDs of their servers.
+  std::set<ServerId> record_witnesses(const wire::HostStatus& report);
   // Derives the state of `server` again, after an edit of its record.
   void update_state(StorageServer& server);
 

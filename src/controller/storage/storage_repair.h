@@ -33,7 +33,6 @@ class StorageRepair {
   // Whether a quorum of current replicas is on servers that are up and not in excluded_server_ids. A member
   // that is being replaced with such a server does not count either.
   bool has_healthy_quorum(const Log& log, const std::set<ServerId>& excluded_server_ids) const;
-  // Takes time proportional to the number of logs.
   v1::ReplicaHealth compute_health() const;
 
  private:

@@ -5,6 +5,7 @@
 #include "controller/drain/drain_scheduler.h"
 #include "controller/drain/load_monitor.h"
 #include "controller/history/vm_history.h"
+#include "controller/metadata/controller_directory.h"
 #include "controller/storage/automatic_recovery.h"
 #include "controller/storage/catalog_creator.h"
 #include "controller/storage/catalog_repair.h"
@@ -17,23 +18,38 @@
 
 namespace handoff::controller {
 
+// A handler that uses the term. It belongs to its caller, and leaves the term's list when it is destroyed.
+struct TermCall
+    : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  Condition ended;
+  TaskScope scope;
+};
+
 // The components that run while this controller is the leader. Destroying the term cancels all of their
 // work, and the next term continues from the catalog. A leader starts another term if it finds that etcd's
 // records were outdated.
 struct LeadershipTerm {
   // Precondition: loaded_inventory has been loaded.
   LeadershipTerm(Runtime& runtime, const ControllerOptions& options, MetadataStore& metadata_store,
-                 LeaderElection& won_election, Catalog& leader_catalog, MetadataWriter& writer,
-                 Inventory& loaded_inventory)
+                 const ControllerDirectory& controller_directory, LeaderElection& won_election,
+                 Catalog& leader_catalog, MetadataWriter& writer, Inventory& loaded_inventory)
       : store(metadata_store),
+        directory(controller_directory),
         election(won_election),
         catalog(leader_catalog),
         inventory(loaded_inventory),
         clients(runtime, create_effect_gate(writer)),
         storage_pool(runtime, options.name),
         context{runtime, options, inventory, clients, storage_pool, catalog} {}
+  ~LeadershipTerm() {
+    for (TermCall& call : calls) {
+      call.scope.cancel_all();
+      call.ended.notify_all();
+    }
+  }
 
   MetadataStore& store;
+  const ControllerDirectory& directory;
   LeaderElection& election;
   Catalog& catalog;
   Inventory& inventory;
@@ -83,8 +99,8 @@ struct LeadershipTerm {
   NameLocks disk_creations;
   NameLocks vm_creations;
   CommandRunner commands{context};
-  // Owns the handlers of API calls and reports.
-  std::shared_ptr<TaskScope> calls = std::make_shared<TaskScope>();
+  // The running handlers of API calls and reports.
+  boost::intrusive::list<TermCall, boost::intrusive::constant_time_size<false>> calls;
 };
 
 }  // namespace handoff::controller

@@ -80,12 +80,12 @@ Task<Result<rpc::Reply<wire::Empty>>> wait_for_owning_shard(std::vector<Task<Res
 
 }  // namespace
 
-HookServer::HookServer(Runtime& runtime, const HostOptions& options, Sharded<HostShard>& shards,
-                       std::unique_ptr<Listener> listener)
+HookServer::HookServer(Runtime& runtime, const HostOptions& options, wire::ControllerClient& controller,
+                       Sharded<HostShard>& shards, std::unique_ptr<Listener> listener)
     : runtime_(runtime),
       host_name_(options.name),
       shards_(shards),
-      controller_(runtime, options.controller_addresses),
+      controller_(controller),
       server_(runtime) {
   server_.register_handler(wire::kOfferVm, std::bind_front(&HookServer::offer_vm, this));
   server_.register_handler(wire::kAttachVm, std::bind_front(&HookServer::attach_vm, this));

@@ -10,8 +10,8 @@ namespace handoff::host {
 // Answers libvirt's hook. It runs on the shard of `runtime`.
 class HookServer {
  public:
-  HookServer(Runtime& runtime, const HostOptions& options, Sharded<HostShard>& shards,
-             std::unique_ptr<Listener> listener);
+  HookServer(Runtime& runtime, const HostOptions& options, wire::ControllerClient& controller,
+             Sharded<HostShard>& shards, std::unique_ptr<Listener> listener);
 
  private:
   Task<Result<rpc::Reply<wire::OfferVmResponse>>> offer_vm(rpc::Call<wire::OfferVmRequest> call);
@@ -21,7 +21,7 @@ class HookServer {
   Runtime& runtime_;
   std::string host_name_;
   Sharded<HostShard>& shards_;
-  wire::ControllerClient controller_;
+  wire::ControllerClient& controller_;
   rpc::Server server_;
 };
 

@@ -11,6 +11,12 @@ namespace handoff::wire {
 inline constexpr rpc::Method<HostStatus, HostReportResponse> kReportHost{400, "ReportHost", {Role::kHost}};
 inline constexpr rpc::Method<StorageStatus, StorageReportResponse> kReportStorage{
     401, "ReportStorage", {Role::kStorage}};
+// For a report with a term_id, which a controller of version 0.2 would take for a complete one.
+inline constexpr rpc::Method<HostStatus, HostReportResponse> kReportHostDifference{
+    402, "ReportHostDifference", {Role::kHost}};
+// A standby also answers it.
+inline constexpr rpc::Method<Empty, ListControllersResponse> kListControllers{
+    403, "ListControllers", {Role::kHost, Role::kStorage}};
 inline constexpr rpc::Method<Empty, GetClusterIdResponse> kGetClusterId{410, "GetClusterId", {Role::kHost}};
 
 }  // namespace handoff::wire

@@ -62,7 +62,40 @@ Task<Result<std::vector<controller::Entry>>> MemoryMetadataStore::read_page(std:
        entry != values_.end() && entry->first < end_key && entries.size() < kPageEntryCount; ++entry) {
     entries.push_back({entry->first, entry->second.text});
   }
+  read_entry_count_ += entries.size();
   co_return entries;
+}
+
+class MemoryMetadataStore::WatchStream : public controller::ChangeStream {
+ public:
+  WatchStream(const MemoryMetadataStore& store, std::shared_ptr<Watch> watch)
+      : store_(store), watch_(std::move(watch)) {}
+
+  Task<Result<std::vector<controller::Mutation>>> read_changes(TimePoint deadline) override {
+    if (watch_->changes.empty() && !watch_->has_ended) {
+      co_await watch_->changed.wait_until(deadline);
+    }
+    co_await sleep_for(store_.delay);
+    if (watch_->has_ended) {
+      co_return make_error(ErrorCode::kUnavailable, "the metadata store has ended the watch");
+    }
+    co_return std::exchange(watch_->changes, {});
+  }
+
+ private:
+  const MemoryMetadataStore& store_;
+  const std::shared_ptr<Watch> watch_;
+};
+
+Task<Result<std::unique_ptr<controller::ChangeStream>>> MemoryMetadataStore::watch_range(
+    std::string first_key, std::string end_key) {
+  CO_RETURN_IF_ERROR(co_await deliver_request());
+  auto watch = std::make_shared<Watch>();
+  watch->first_key = std::move(first_key);
+  watch->end_key = std::move(end_key);
+  std::erase_if(watches_, std::mem_fn(&std::weak_ptr<Watch>::expired));
+  watches_.push_back(watch);
+  co_return std::make_unique<WatchStream>(*this, std::move(watch));
 }
 
 std::optional<std::string> MemoryMetadataStore::find_value(const std::string& key) const {
@@ -82,6 +115,14 @@ std::optional<std::string> MemoryMetadataStore::apply_transaction(
         values_[mutation.key] = {*mutation.value, mutation.lease_id};
       } else {
         values_.erase(mutation.key);
+      }
+      for (const auto& entry : watches_) {
+        if (const auto watch = entry.lock(); watch && !should_drop_changes &&
+                                             mutation.key >= watch->first_key &&
+                                             mutation.key < watch->end_key) {
+          watch->changes.push_back(mutation);
+          watch->changed.notify_all();
+        }
       }
     }
     HANDOFF_CHECK(keys.size() <= 128 && size <= 1536 * kKiB,
@@ -131,6 +172,12 @@ MemoryMetadataStore::Backup MemoryMetadataStore::create_backup() const {
 }
 
 void MemoryMetadataStore::restore_backup(const Backup& backup) {
+  for (const auto& entry : std::exchange(watches_, {})) {
+    if (const auto watch = entry.lock()) {
+      watch->has_ended = true;
+      watch->changed.notify_all();
+    }
+  }
   leases_.clear();
   values_.clear();
   for (const auto& [key, text] : backup) {

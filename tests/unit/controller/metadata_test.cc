@@ -25,10 +25,12 @@ TEST_F(MetadataTest, DeposedLeaderWritesNothing) {
   EXPECT_THAT(store.create_backup(), testing::IsEmpty());
 }
 
-TEST_F(MetadataTest, LeaderStepsDownBeforeItsLeaseExpires) {
+TEST_F(MetadataTest, LeaseIsInvalidBeforeItExpiresAndIsThenGivenUp) {
   store.is_available = false;
+  simulation.run_for(kLeaderLeaseDuration - simulation.get_elapsed_time());
+  EXPECT_FALSE(election.is_lease_valid());
   simulation.run(election.wait_until_lost());
-  EXPECT_LE(simulation.get_elapsed_time(), kLeaderLeaseDuration + store.delay);
+  EXPECT_LE(simulation.get_elapsed_time(), kMaxLeaseRenewalGap + store.delay);
 }
 
 TEST_F(MetadataTest, DelayedDuplicateDoesNotOverwriteALaterTransaction) {
