@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures what depends on the size and age of the stored data, and prints it as one line of JSON."""
+"""Measures what depends on the size of the fleet or on its stored data, and prints one line of JSON."""
 import argparse
 import contextlib
 import ctypes
@@ -12,6 +12,7 @@ from typing import Any, Iterator
 from data_path.system import REPOSITORY, run_command
 from scale.aged_pool import measure_aged_pool
 from scale.aged_read import measure_aged_read
+from scale.control_plane import PHASE_NAMES, measure_control_plane
 from scale.large_pool import measure_large_pool
 from scale.missed_write import measure_missed_write
 from scale.rebuild import measure_rebuild
@@ -50,6 +51,13 @@ def parse_arguments() -> argparse.Namespace:
     rebuild.add_argument("--device-mib-per-second", type=int, default=30)
     soak = commands.add_parser("soak", help="the servers' memory after each minute of overwrites")
     soak.add_argument("--minutes", type=int, default=25)
+    control_plane = commands.add_parser(
+        "control-plane", help="controllers with stub nodes; uses the loopback ports 7000 to 7502")
+    control_plane.add_argument("--host-count", type=int, default=2000, help="a tenth as many servers")
+    control_plane.add_argument("--phases", nargs="+", choices=PHASE_NAMES, default=list(PHASE_NAMES))
+    control_plane.add_argument("--aged-witnesses", action="store_true",
+                               help="each host has a witness of every storage shard")
+    control_plane.add_argument("--program-directory", type=Path, help="of another version to measure")
     return parser.parse_args()
 
 
@@ -83,6 +91,10 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> dict[str, A
     if arguments.command == "rebuild":
         return measure_rebuild(program, directory, arguments.server_count, arguments.disk_count,
                                arguments.min_disk_mib, arguments.device_mib_per_second)
+    if arguments.command == "control-plane":
+        return measure_control_plane(arguments.program_directory or program.parent,
+                                     arguments.build_directory / "test-bin/stub_fleet", directory,
+                                     arguments.host_count, arguments.phases, arguments.aged_witnesses)
     return measure_soak(program, directory, arguments.minutes)
 
 
