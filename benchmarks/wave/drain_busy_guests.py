@@ -19,8 +19,9 @@ from typing import Any
 KIB_PER_MIB = 1024
 MAX_FLOOR_RATIO = 1.15
 MAX_DIRTY_SHARE = 0.45
-# For the kernel of a Linux guest.
+# A Linux guest has this much more RAM than its load fills, of which its kernel populates a part.
 RESERVED_MIB = 128
+KERNEL_MIB = 72
 
 
 @dataclasses.dataclass(frozen=True)
@@ -30,10 +31,12 @@ class Guest:
     rewritten_mib: float
     # The dirty rate over the link's rate.
     dirty_share: float
+    kernel_mib: int
 
     def compute_sent_mib(self) -> float:
-        second_pass_mib = min(self.rewritten_mib, self.dirty_share * self.populated_mib)
-        return self.populated_mib + second_pass_mib / (1 - self.dirty_share)
+        first_pass_mib = self.populated_mib + self.kernel_mib
+        second_pass_mib = min(self.rewritten_mib, self.dirty_share * first_pass_mib)
+        return first_pass_mib + second_pass_mib / (1 - self.dirty_share)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -62,7 +65,8 @@ def generate_fleet(seed: int, options: argparse.Namespace) -> Fleet:
                 generator.uniform(0.9, 1) if is_largest else generator.random() ** 2)
             dirty_share = min(median_share * generator.lognormvariate(0, 1.5), MAX_DIRTY_SHARE)
             guests.append(Guest(source_index, round(size_mib), round(size_mib) * generator.uniform(0.05, 0.6),
-                                MAX_DIRTY_SHARE if is_largest and generator.random() < 0.5 else dirty_share))
+                                MAX_DIRTY_SHARE if is_largest and generator.random() < 0.5 else dirty_share,
+                                KERNEL_MIB if options.qemu else 0))
     return Fleet(source_count, generator.choice([source_count + 1, 2 * source_count, 3 * source_count]),
                  options.link_mib or generator.randint(80, 200), generator.choice([0, 0.2, 1]), guests)
 

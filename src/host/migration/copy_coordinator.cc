@@ -1,5 +1,7 @@
 #include "host/migration/copy_coordinator.h"
 
+#include "base/common/log.h"
+
 namespace handoff::migration {
 namespace {
 
@@ -29,7 +31,9 @@ Task<> CopyCoordinator::wait_for_start() {
     request_time = get_time() + kUpdateInterval;
     if (update_source(demand, !is_denied).may_send && !is_denied) {
       demand.set_stage(wire::COPY_STAGE_FIRST_PASS);
-      update_source(demand, true);
+      const auto decision = update_source(demand, true);
+      log_debug("memory copy starts: migration_id={} predecessor_count={} demand={{{}}}", migration_id_,
+                decision.predecessor_count, demand.ShortDebugString());
       co_return;
     }
     if (!is_denied) {
@@ -63,7 +67,12 @@ Task<> CopyCoordinator::control_copy() {
     // A copy that one host holds leaves the other host's link to other copies.
     const auto local = update_source(demand, is_active && remote.may_send());
     const auto apply_decisions = [&] {
-      may_send = local.may_send && remote.may_send();
+      if (may_send != (local.may_send && remote.may_send())) {
+        may_send = !may_send;
+        log_debug("memory copy {}: migration_id={} source_allows={} destination_allows={} demand={{{}}}",
+                  may_send ? "continues" : "held", migration_id_, local.may_send, remote.may_send(),
+                  demand.ShortDebugString());
+      }
       link_.set_access({.may_send = may_send,
                         .is_shared = local.is_shared || remote.is_shared(),
                         .predecessor_count = local.predecessor_count},
@@ -75,11 +84,13 @@ Task<> CopyCoordinator::control_copy() {
   }
 }
 
-wire::CopyDemand CopyCoordinator::describe_demand() const {
+wire::CopyDemand CopyCoordinator::describe_demand() {
   const wire::MemoryProgress progress = vm_.get_memory_progress();
   wire::CopyDemand demand;
   demand.set_remaining_bytes(progress.remaining_bytes());
-  demand.set_dirty_bytes_per_second(progress.dirty_bytes_per_second());
+  dirty_rate_sum_ += static_cast<double>(progress.dirty_bytes_per_second());
+  demand.set_dirty_bytes_per_second(
+      static_cast<uint64_t>(dirty_rate_sum_ / static_cast<double>(++dirty_rate_count_)));
   demand.set_is_exclusive(link_.is_exclusive());
   return demand;
 }

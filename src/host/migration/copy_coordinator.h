@@ -13,9 +13,9 @@ namespace handoff::migration {
 class CopyCoordinator {
  public:
   // The arguments must outlive this object.
-  CopyCoordinator(hypervisor::CopyScheduler& scheduler, const hypervisor::VirtualMachine& vm,
-                  MemoryLinkState& link, DestinationClient& destination)
-      : scheduler_(scheduler), vm_(vm), link_(link), destination_(destination) {}
+  CopyCoordinator(MigrationId migration_id, hypervisor::CopyScheduler& scheduler,
+                  const hypervisor::VirtualMachine& vm, MemoryLinkState& link, DestinationClient& destination)
+      : migration_id_(migration_id), scheduler_(scheduler), vm_(vm), link_(link), destination_(destination) {}
 
   // Returns the time until the source would let the copy start. Later copies wait for this one only while
   // this function or wait_for_start is being called.
@@ -26,16 +26,20 @@ class CopyCoordinator {
   Task<> control_copy();
 
  private:
-  wire::CopyDemand describe_demand() const;
+  wire::CopyDemand describe_demand();
   hypervisor::CopyScheduler::Decision update_source(wire::CopyDemand demand, bool is_active);
   Task<wire::ScheduleCopyResponse> update_destination(wire::CopyDemand demand, bool is_active);
   uint64_t measure_rate(uint64_t sent_bytes);
 
+  MigrationId migration_id_;
   hypervisor::CopyScheduler& scheduler_;
   const hypervisor::VirtualMachine& vm_;
   MemoryLinkState& link_;
   DestinationClient& destination_;
   hypervisor::CopyScheduler::Ticket ticket_ = scheduler_.take_ticket();
+  // A hypervisor's samples of a guest that writes in bursts vary widely, so the demand has their mean.
+  double dirty_rate_sum_ = 0;
+  uint64_t dirty_rate_count_ = 0;
   // The sent bytes at each update, back to the last one before kCopyRateWindow.
   std::deque<std::pair<TimePoint, uint64_t>> progress_;
 };

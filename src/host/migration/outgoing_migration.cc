@@ -250,7 +250,7 @@ Task<Result<>> OutgoingMigration::converge_disks_and_memory() {
     const attachment::Environment& environment = attachment_.get_environment();
     hypervisor::CopyScheduler& scheduler = environment.copy_schedulers.outgoing;
     scheduler.set_bandwidth_limit(environment.migration_limiter->get_bytes_per_second());
-    copy_coordinator_.emplace(scheduler, *vm, memory_sender_->get_state(), destination_);
+    copy_coordinator_.emplace(get_id(), scheduler, *vm, memory_sender_->get_state(), destination_);
     CO_RETURN_IF_ERROR(co_await defer_convergence());
   }
   if (vm != nullptr) {

@@ -13,6 +13,9 @@ constexpr double kAssumedLinkBytesPerSecond = 125e6;
 // that time.
 constexpr Duration kSettlingDuration = kCopyRateWindow * 3 / 2;
 constexpr double kMeasuredRateDecay = 0.8;
+// Short copies overlap, which hides their fixed delays. A longer overlap gains nothing on a full link, and a
+// guest that measured as quiet may not be.
+constexpr Duration kMaxOverlapDuration = 1s;
 constexpr double kMaxWaitSeconds = 1e6;
 
 }  // namespace
@@ -55,13 +58,13 @@ CopyScheduler::Decision CopyScheduler::update_copy(const Ticket& ticket, const w
       is_exclusive |= other.demand.is_exclusive();
     }
   }
-  const bool may_share = decision.predecessor_count < limit_.get_count() ||
-                         dirty_bytes_per_second <= kMaxDirtyShare * get_current_rate();
+  const auto wait = std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(std::min(preceding_bytes / get_current_rate(), kMaxWaitSeconds)));
+  const bool is_overlap_cheap = dirty_bytes_per_second <= kMaxDirtyShare * get_current_rate() &&
+                                (demand.stage() != wire::COPY_STAGE_WAITING || wait <= kMaxOverlapDuration);
+  const bool may_share = decision.predecessor_count < limit_.get_count() || is_overlap_cheap;
   decision.may_send = copy.may_send = decision.predecessor_count == 0 || (may_share && !is_exclusive);
-  if (!decision.may_send) {
-    decision.expected_wait = std::chrono::duration_cast<Duration>(
-        std::chrono::duration<double>(std::min(preceding_bytes / get_current_rate(), kMaxWaitSeconds)));
-  }
+  decision.expected_wait = decision.may_send ? 0s : wait;
   measure_senders(now);
   return decision;
 }
