@@ -146,20 +146,19 @@ bool IncomingMigration::reserve_switchover(bool is_needed) {
   return queue.count_predecessors(switchover_ticket_) == 0;
 }
 
-// A waiting copy ranks as if it had just started, so that of a busy guest displaces those of quiet guests.
-// Otherwise it would need an instant at which the links of both hosts are free.
+// A waiting copy either starts or leaves the queue, because its source may meanwhile start another one.
 wire::ScheduleCopyResponse IncomingMigration::schedule_copy(wire::CopyDemand demand) {
   hypervisor::CopyScheduler& scheduler = attachment_.get_environment().copy_schedulers.incoming;
   const bool is_waiting = demand.stage() == wire::COPY_STAGE_WAITING;
   if (is_waiting || !copy_ticket_) {
     copy_ticket_ = scheduler.take_ticket();
   }
-  if (is_waiting) {
-    demand.set_stage(wire::COPY_STAGE_FIRST_PASS);
-  }
   const auto decision = scheduler.update_copy(copy_ticket_, demand, get_time());
   if ((is_waiting && !decision.may_send) || decision_.is_ready()) {
     copy_ticket_.reset();
+  } else if (is_waiting) {
+    demand.set_stage(wire::COPY_STAGE_FIRST_PASS);
+    scheduler.update_copy(copy_ticket_, demand, get_time());
   }
   wire::ScheduleCopyResponse response;
   response.set_may_send(decision.may_send);

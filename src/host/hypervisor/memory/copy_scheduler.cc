@@ -100,12 +100,11 @@ std::tuple<int, double, uint64_t> CopyScheduler::get_rank(const Entry& entry) co
   const auto dirty_rate = static_cast<double>(demand.dirty_bytes_per_second());
   if (demand.stage() == wire::COPY_STAGE_WAITING) {
     // A failed probe leaves its copy started and held, which costs least for the lowest dirty rate.
-    return {5, limit_.is_probing() ? dirty_rate : 0, entry.sequence_number};
+    return {4, limit_.is_probing() ? dirty_rate : 0, entry.sequence_number};
   }
   // Other copies wait for the end of the reservation, and a later pass of QEMU cannot be held for long.
   const std::array conditions{demand.stage() == wire::COPY_STAGE_SWITCHOVER, demand.is_exclusive(),
-                              demand.stage() == wire::COPY_STAGE_LATER_PASS,
-                              dirty_rate > kMaxDirtyShare * get_current_rate()};
+                              demand.stage() == wire::COPY_STAGE_LATER_PASS};
   return {static_cast<int>(std::ranges::find(conditions, true) - conditions.begin()), 0,
           entry.sequence_number};
 }
