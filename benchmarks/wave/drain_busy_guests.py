@@ -67,7 +67,8 @@ def generate_fleet(seed: int, options: argparse.Namespace) -> Fleet:
             guests.append(Guest(source_index, round(size_mib), round(size_mib) * generator.uniform(0.05, 0.6),
                                 MAX_DIRTY_SHARE if is_largest and generator.random() < 0.5 else dirty_share,
                                 KERNEL_MIB if options.qemu else 0))
-    return Fleet(source_count, generator.choice([source_count + 1, 2 * source_count, 3 * source_count]),
+    destination_count = generator.choice([source_count + 1, 2 * source_count, 3 * source_count])
+    return Fleet(source_count, options.destinations or destination_count,
                  options.link_mib or generator.randint(80, 200), generator.choice([0, 0.2, 1]), guests)
 
 
@@ -143,6 +144,7 @@ def parse_arguments() -> argparse.Namespace:
                         help="with --simulate: tell the hosts their links' rates, which real hosts always know")
     parser.add_argument("--qemu", action="store_true", help="run Linux guests instead of stand-ins")
     parser.add_argument("--sources", type=int, help="hosts to drain (default: 1 to 4)")
+    parser.add_argument("--destinations", type=int, help="other hosts (default: up to 3 for each source)")
     parser.add_argument("--guests", type=int, help="of each source (default: 20 to 60)")
     parser.add_argument("--min-mib", type=int, default=1, help="least populated RAM (default: 1)")
     parser.add_argument("--max-mib", type=int, default=1000, help="most populated RAM (default: 1000)")

@@ -12,6 +12,9 @@ constexpr Duration kUpdateInterval = 10ms;
 // copy starts no other one, and the fixed delays of short copies overlap.
 constexpr double kIdleTimeoutShare = 1.0 / 8;
 constexpr Duration kMaxCopyIdleTimeout = 250ms;
+// A copy that only the other host holds keeps its rank for this long, because the decisions of the two hosts
+// change at different times.
+constexpr Duration kDisagreementTimeout = 3 * kUpdateInterval;
 
 }  // namespace
 
@@ -51,6 +54,7 @@ Task<> CopyCoordinator::control_copy() {
   remote.set_may_send(true);
   bool may_send = true;
   TimePoint progress_time = get_time();
+  TimePoint agreement_time = get_time();
   for (uint64_t previous_bytes = 0;; co_await sleep_for(kUpdateInterval)) {
     const uint64_t sent_bytes = link_.get_statistics(get_time()).sent_bytes;
     const bool has_advanced = sent_bytes > std::exchange(previous_bytes, sent_bytes);
@@ -65,8 +69,10 @@ Task<> CopyCoordinator::control_copy() {
                                                                   : wire::COPY_STAGE_FIRST_PASS);
     }
     // A copy that one host holds leaves the other host's link to other copies.
-    const auto local = update_source(demand, is_active && remote.may_send());
+    const bool has_agreed = get_time() < agreement_time + kDisagreementTimeout;
+    const auto local = update_source(demand, is_active && (remote.may_send() || has_agreed));
     const auto apply_decisions = [&] {
+      agreement_time = local.may_send == remote.may_send() ? get_time() : agreement_time;
       if (may_send != (local.may_send && remote.may_send())) {
         may_send = !may_send;
         log_debug("memory copy {}: migration_id={} source_allows={} destination_allows={} demand={{{}}}",
@@ -79,7 +85,7 @@ Task<> CopyCoordinator::control_copy() {
                        get_time());
     };
     apply_decisions();
-    remote = co_await update_destination(demand, is_active && local.may_send);
+    remote = co_await update_destination(demand, is_active && (local.may_send || has_agreed));
     apply_decisions();
   }
 }
