@@ -15,6 +15,9 @@ constexpr Duration kMaxCopyIdleTimeout = 250ms;
 // A copy that only the other host holds keeps its rank for this long, because the decisions of the two hosts
 // change at different times.
 constexpr Duration kDisagreementTimeout = 3 * kUpdateInterval;
+// A shorter copy counts as that of an idle guest. The gaps between such copies would cost more than their
+// resent pages.
+constexpr Duration kMinScheduledDuration = 2 * kUpdateInterval;
 
 }  // namespace
 
@@ -46,10 +49,8 @@ Task<> CopyCoordinator::wait_for_start() {
 }
 
 Task<> CopyCoordinator::control_copy() {
-  const double expected_seconds =
-      static_cast<double>(vm_.get_memory_usage().populated_bytes()) / scheduler_.get_bytes_per_second();
   const std::chrono::duration<double> idle_timeout(
-      std::clamp(kIdleTimeoutShare * expected_seconds, 0.0, to_seconds(kMaxCopyIdleTimeout)));
+      std::clamp(kIdleTimeoutShare * estimate_copy_seconds(), 0.0, to_seconds(kMaxCopyIdleTimeout)));
   wire::ScheduleCopyResponse remote;
   remote.set_may_send(true);
   bool may_send = true;
@@ -90,13 +91,19 @@ Task<> CopyCoordinator::control_copy() {
   }
 }
 
+double CopyCoordinator::estimate_copy_seconds() const {
+  return static_cast<double>(vm_.get_memory_usage().populated_bytes()) / scheduler_.get_bytes_per_second();
+}
+
 wire::CopyDemand CopyCoordinator::describe_demand() {
   const wire::MemoryProgress progress = vm_.get_memory_progress();
   wire::CopyDemand demand;
   demand.set_remaining_bytes(progress.remaining_bytes());
   dirty_rate_sum_ += static_cast<double>(progress.dirty_bytes_per_second());
-  demand.set_dirty_bytes_per_second(
-      static_cast<uint64_t>(dirty_rate_sum_ / static_cast<double>(++dirty_rate_count_)));
+  const double mean_dirty_rate = dirty_rate_sum_ / static_cast<double>(++dirty_rate_count_);
+  if (estimate_copy_seconds() >= to_seconds(kMinScheduledDuration)) {
+    demand.set_dirty_bytes_per_second(static_cast<uint64_t>(mean_dirty_rate));
+  }
   demand.set_is_exclusive(link_.is_exclusive());
   return demand;
 }

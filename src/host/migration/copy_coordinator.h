@@ -26,6 +26,8 @@ class CopyCoordinator {
   Task<> control_copy();
 
  private:
+  // Of the first pass, with the link to itself.
+  double estimate_copy_seconds() const;
   wire::CopyDemand describe_demand();
   hypervisor::CopyScheduler::Decision update_source(wire::CopyDemand demand, bool is_active);
   Task<wire::ScheduleCopyResponse> update_destination(wire::CopyDemand demand, bool is_active);
