@@ -22,6 +22,7 @@ MAX_DIRTY_SHARE = 0.45
 # A Linux guest has this much more RAM than its load fills, of which its kernel populates a part.
 RESERVED_MIB = 128
 KERNEL_MIB = 72
+QEMU_SETTINGS = 'qemu10 = true\nbridge = "br0"'
 
 
 @dataclasses.dataclass(frozen=True)
@@ -89,7 +90,7 @@ memory_dirty_rate = "{max(1, round(guest.dirty_share * link_mib * KIB_PER_MIB))}
 def format_scenario(fleet: Fleet, uses_qemu: bool) -> str:
     return f"""\
 [fleet]
-qemu10 = {str(uses_qemu).lower()}
+{QEMU_SETTINGS if uses_qemu else ""}
 hosts = {fleet.source_count + fleet.destination_count}
 storage_servers = 3
 storage = {{ link_delay = "{fleet.delay_ms}ms" }}
@@ -133,6 +134,8 @@ def run_seed(options: argparse.Namespace, output_directory: Path, seed: int) -> 
             "left_behind": result["vms_left_behind"],
             "throttled": sum(entry["throttle_percentage"] > 0 for entry in migrations),
             "attempts": result["attempts_per_vm"]["max"], "pause_p99_ms": result["pause_ms"]["p99"],
+            "disk_throughput": result["linux_guests"]["disk_throughput"]["ratio"] if options.qemu
+            else result["migrating_guests"]["throughput_ratio"],
             "violations": result["violation_count"]}
 
 
@@ -142,7 +145,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--simulate", action="store_true", help="use the simulator instead of real processes")
     parser.add_argument("--known-link-speed", action="store_true",
                         help="with --simulate: tell the hosts their links' rates, which real hosts always know")
-    parser.add_argument("--qemu", action="store_true", help="run Linux guests instead of stand-ins")
+    parser.add_argument("--qemu", action="store_true", help="run Linux guests instead of stand-ins; needs root")
     parser.add_argument("--sources", type=int, help="hosts to drain (default: 1 to 4)")
     parser.add_argument("--destinations", type=int, help="other hosts (default: up to 3 for each source)")
     parser.add_argument("--guests", type=int, help="of each source (default: 20 to 60)")

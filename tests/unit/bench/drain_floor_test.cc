@@ -25,5 +25,21 @@ TEST(DrainFloorTest, MemoryCrossesTheLinksOfTheSourceAndOfTheDestinations) {
   EXPECT_EQ(compute_drain_floor(work), 30s);
 }
 
+TEST(DrainFloorTest, CountsOnlyTheResendsOfACopyThatHasTheLinkToItself) {
+  wire::MemoryProgress copy;
+  copy.set_populated_bytes(1000);
+  copy.set_rewritten_bytes(1000);
+  copy.set_dirty_bytes_per_second(20);
+  copy.set_sent_bytes(5000);
+  EXPECT_DOUBLE_EQ(compute_unavoidable_resent_bytes(copy, 100), 250);
+  EXPECT_EQ(compute_unavoidable_resent_bytes(copy, 0), 0);
+  copy.set_rewritten_bytes(80);
+  EXPECT_DOUBLE_EQ(compute_unavoidable_resent_bytes(copy, 100), 100);
+  // Only a throttle lets it converge on this link.
+  EXPECT_DOUBLE_EQ(compute_unavoidable_resent_bytes(copy, 10), 160);
+  copy.set_sent_bytes(1030);
+  EXPECT_DOUBLE_EQ(compute_unavoidable_resent_bytes(copy, 100), 30);
+}
+
 }  // namespace
 }  // namespace handoff::api

@@ -56,6 +56,45 @@ TEST_F(MemoryConvergenceTest, ShrinkingPassesMayTakeLongerThanTheTimeout) {
   EXPECT_LE(convergence_.get_downtime_limit(), 10ms);
 }
 
+// The samples fall anywhere within the passes.
+TEST_F(MemoryConvergenceTest, PassesThatShrinkNeedNeitherAThrottleNorALongerPause) {
+  constexpr uint64_t kBytesPerSample = 10 * kMiB;
+  for (const uint64_t percentage : {2, 45, 55, 85}) {
+    convergence_ = create_convergence(kGiB);
+    sample_ = {.sync_count = 1, .remaining_bytes = kGiB, .dirty_bytes_per_second = percentage * kMiB};
+    for (uint64_t pass_size = kGiB; pass_size > 2 * kBytesPerSample;) {
+      if (sample_.remaining_bytes <= kBytesPerSample) {
+        ++sample_.sync_count;
+        pass_size = pass_size * percentage / 100;
+        sample_.remaining_bytes += pass_size;
+      }
+      const uint64_t copied_bytes = std::min(sample_.remaining_bytes, kBytesPerSample);
+      sample_.remaining_bytes -= copied_bytes;
+      sample_.copied_bytes += copied_bytes;
+      link_->statistics.send_duration += 100ms;
+      ASSERT_OK(convergence_.record_sample(sample_, now_ += 100ms));
+    }
+    EXPECT_EQ(convergence_.get_throttle_percentage(), 0) << percentage;
+    EXPECT_EQ(convergence_.get_downtime_limit(), 2ms) << percentage;
+    EXPECT_EQ(convergence_.get_progress().rewritten_bytes(), kGiB * percentage / 100);
+  }
+}
+
+// Each pass outlasts the converge timeout.
+TEST_F(MemoryConvergenceTest, ThrottlesOnlyAfterAPassWithTheWholeLink) {
+  convergence_ = create_convergence(kGiB);
+  sample_ = {.sync_count = 1, .remaining_bytes = kGiB, .dirty_bytes_per_second = 100 * kMiB};
+  link_->statistics.shared_duration = 20s;
+  ASSERT_OK(finish_pass(kGiB, 20s, {}, kGiB));
+  EXPECT_EQ(link_->priority, MemoryPriority::kBusyGuest);
+  EXPECT_EQ(convergence_.get_throttle_percentage(), 0);
+  ASSERT_OK(finish_pass(kGiB, 20s, {}, kGiB));
+  sample_.throttle_percentage = convergence_.get_throttle_percentage();
+  EXPECT_GE(sample_.throttle_percentage, 50);
+  ASSERT_OK(finish_pass(kGiB, 20s, {}, kGiB / 2));
+  EXPECT_EQ(Duration(convergence_.get_progress().throttle_duration_ns()), 20s);
+}
+
 TEST_F(MemoryConvergenceTest, RefusesAPassThatStopsAdvancing) {
   sample_.remaining_bytes = kGiB;
   for (int sample_index = 0; sample_index < 600; ++sample_index) {
