@@ -144,8 +144,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("seeds", type=int, nargs="+", help="tune on seeds below 1000, and report others")
     parser.add_argument("--simulate", action="store_true", help="use the simulator instead of real processes")
     parser.add_argument("--known-link-speed", action="store_true",
-                        help="with --simulate: tell the hosts their links' rates, which real hosts always know")
-    parser.add_argument("--qemu", action="store_true", help="run Linux guests instead of stand-ins; needs root")
+                        help="with --simulate: tell the hosts their link_bandwidth, as real runs do")
+    parser.add_argument("--qemu", action="store_true", help="use Linux guests; needs root")
     parser.add_argument("--sources", type=int, help="hosts to drain (default: 1 to 4)")
     parser.add_argument("--destinations", type=int, help="other hosts (default: up to 3 for each source)")
     parser.add_argument("--guests", type=int, help="of each source (default: 20 to 60)")

@@ -1,10 +1,9 @@
-"""Drains of guests that rewrite their RAM or outrun writeback, and the report of their brownouts."""
+"""Drains of guests that rewrite their RAM or outrun writeback, in the simulator."""
 
 import json
 
 import pytest
 
-from harness.polling import wait_until
 from harness.programs import get_program_path, run_program
 
 LINK_MIB = 40
@@ -69,25 +68,10 @@ def test_a_guest_that_cannot_converge_is_refused_early_and_retried_once_after_th
 @pytest.mark.default_thresholds
 def test_a_fast_writer_is_not_throttled_while_it_waits_for_the_link(tmp_path):
     writer = ('name = "writer", hosts = "0", memory = "8MiB", memory_dirty_rate = "4MiB/s", rate = 1500, '
-              'read_share = 0, fua_share = 0, discard_share = 0, sizes = { "4KiB" = 1 }, flush_interval = "never"')
+              'read_share = 0, fua_share = 0, discard_share = 0, sizes = { "4KiB" = 1 }, '
+              'flush_interval = "never"')
     result = simulate_drain(tmp_path, [describe_guest("large", 256, 0.2), writer], "--known-link-speed",
                             fleet='storage = { device_bandwidth = "4MiB/s" }')
     migration = next(entry for entry in result["migration_list"] if entry["vm"] == "writer-0")
     assert migration["outcome"] == "completed" and migration["end_seconds"] > 8
     assert 100 < migration["brownout"]["write_throttle_ms"] < 1000 * migration["end_seconds"] / 2
-
-
-def test_the_result_the_metrics_and_the_report_have_the_brownout(make_cluster, tmp_path):
-    cluster = make_cluster().start("--hosts", 2)
-    cluster.create_workload_vm("busy", populated_memory="2M", memory_dirty_rate="8M", requests_per_second=0)
-    cluster.create_workload_vm("calm", requests_per_second=0)
-    drain = cluster.run_json("host", "drain", "host-0", "--bandwidth", "4MiB/s", "--pause-deadline", "1s",
-                             "--report", tmp_path / "drain.html")
-    [brownout] = drain["brownouts"]
-    assert brownout["vm"] == "busy" and brownout["cpu_throttle_percentage"] >= 50
-    assert 0 < brownout["cpu_throttle_ms"] < 1000 * drain["drain_seconds"]
-    assert drain["hosts"][0]["unavoidable_resent_bytes"] > 0
-    assert "THROTTLED-VM" in cluster.run("drain", "show", drain["id"]).stdout
-    assert "Brownouts, longest first" in (tmp_path / "drain.html").read_text()
-    wait_until(lambda: "handoff_controller_cpu_brownout_seconds_count 1" in cluster.read_metrics("controller-0"),
-               "the histogram has the brownout")

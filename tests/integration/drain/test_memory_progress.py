@@ -78,3 +78,18 @@ def test_a_running_drain_exports_every_progress_series(cluster):
         return is_unthrottled and all(metrics.get(name, 0) > 0 for name in expected_names)
 
     wait_until(has_every_series, "every progress series has a value")
+
+
+def test_the_result_the_metrics_and_the_report_have_the_brownout(make_cluster, tmp_path):
+    cluster = make_cluster().start("--hosts", 2)
+    cluster.create_workload_vm("busy", populated_memory="2M", memory_dirty_rate="8M", requests_per_second=0)
+    cluster.create_workload_vm("calm", requests_per_second=0)
+    drain = cluster.run_json("host", "drain", "host-0", "--bandwidth", "4MiB/s", "--pause-deadline", "1s",
+                             "--report", tmp_path / "drain.html")
+    [brownout] = drain["brownouts"]
+    assert brownout["vm"] == "busy" and brownout["cpu_throttle_percentage"] >= 50
+    assert 0 < brownout["cpu_throttle_ms"] < 1000 * drain["drain_seconds"]
+    assert drain["hosts"][0]["unavoidable_resent_bytes"] > 0
+    assert "THROTTLED-VM" in cluster.run_text("drain", "show", drain["id"]).stdout
+    assert "Brownouts, longest first" in (tmp_path / "drain.html").read_text()
+    assert read_controller_metrics(cluster)["cpu_brownout_seconds_count"] >= 1
