@@ -170,8 +170,10 @@ void LogLeader::update_senders() {
 }
 
 const ReplicaSender& LogLeader::get_sender(const RemoteReplica& replica) const {
-  return **std::ranges::find_if(senders_,
-                                [&](const auto& sender) { return &sender->get_replica() == &replica; });
+  const auto sender = std::ranges::find_if(
+      senders_, [&](const auto& candidate) { return &candidate->get_replica() == &replica; });
+  HANDOFF_CHECK(sender != senders_.end(), "the epoch has ended: log_id={}", replicas_.get_log_id());
+  return **sender;
 }
 
 void LogLeader::send_requests() {
@@ -262,6 +264,9 @@ Duration LogLeader::estimate_flush_latency() const {
       window_.has_uncommitted_record()
           ? get_time() - window_.get_record(window_.get_committed_sequence() + 1).append_time
           : 0s;
+  if (senders_.empty()) {
+    return uncommitted_age;
+  }
   const auto get_latency = [&](const RemoteReplica& replica) {
     const Duration latency = replica.shard->get_flow_control().get_append_latency();
     return get_sender(replica).get_state() == ReplicaSender::State::kReplicating

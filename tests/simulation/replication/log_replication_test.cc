@@ -21,6 +21,24 @@ TEST_F(LogReplicationTest, ReadsDataZeroAndUnallocatedExtents) {
   EXPECT_THAT(allocation, testing::ElementsAre(Extent{{0, kBlockSize}}, zero, remainder));
 }
 
+TEST_F(LogReplicationTest, FlushLatencyBetweenTwoEpochsIsTheAgeOfTheUncommittedRecord) {
+  const wire::LogLayout log_layout = create_group().disks(0).overlay().logs(0);
+  auto log = second_host.node.call([&] {
+    return std::make_unique<ReplicatedLog>(second_host.pool->get_context(), log_layout,
+                                           LogObserver{.on_rejection = [] {}});
+  });
+  ASSERT_OK(second_host.run(log->recover_and_start_epoch(Epoch(1))));
+  partition_servers(second_host, {0, 1, 2, 3});
+  second_host.node.call([&] { std::ignore = log->append_metadata("uncommitted"); });
+  const auto continuation = second_host.start(log->continue_at_epoch(Epoch(2)));
+  simulation.run_for(100ms);
+
+  EXPECT_FALSE(continuation.is_ready());
+  EXPECT_GE(second_host.node.call([&] { return log->estimate_flush_latency(); }), 99ms);
+  second_host.node.restart();
+  second_host.node.call([&] { log.reset(); });
+}
+
 TEST_F(LogReplicationTest, PipelinesAppendsOfAllClassesInOrder) {
   std::vector<Future<Result<>>> commits;
   first_host.node.call([&] {
