@@ -142,7 +142,9 @@ class Campaign:
                 if time.monotonic() > deadline:
                     raise RuntimeError(f"{name} does not run: {self.run_command('vm', 'show', name)}")
                 time.sleep(0.1)
-        restart_count = sum(self.run_command("vm", "stop", name)["restart_count"] for name in self.vm_names)
+        restart_count = sum(vm["restart_count"] for vm in self.run_command("vm", "list")["vms"])
+        # A stop of the guests would write all their dirty data to three replicas.
+        self.run_command("cluster", "down", "--dir", self.directory, "--timeout", 0)
         checker = subprocess.run([self.options.bin / "handoff-checker", "--json", self.directory / "history"],
                                  stdout=subprocess.PIPE)
         logs = "".join(path.read_text() for path in self.directory.glob("logs/host-*.log"))

@@ -10,8 +10,16 @@ void GroupRecorder::update_record() const {
       (life_cycle_.is_in<Closing>() && life_cycle_.get_end_request() == EndRequest::kSuspend)) {
     return;
   }
-  const std::optional<SuspendedGroup> record = make_record();
-  if (!record) {
+  save_record(make_record());
+}
+
+void GroupRecorder::save_final_record(const std::optional<SuspendedGroup>& record) {
+  save_record(record);
+  store_ = nullptr;
+}
+
+void GroupRecorder::save_record(const std::optional<SuspendedGroup>& record) const {
+  if (store_ == nullptr || !record) {
     return erase_record();
   }
   if (const Result<> saved = store_->save_record(group_id_, record->SerializeAsString()); !saved) {

@@ -18,11 +18,14 @@ class GroupRecorder {
   // change becomes visible to a guest or a peer, unless the previous record is still safe to use.
   void update_record() const;
   void erase_record() const;
+  // Of a graceful stop, which a crash may interrupt before its file is written. No later call changes it.
+  void save_final_record(const std::optional<SuspendedGroup>& record);
 
  private:
   std::optional<SuspendedGroup> make_record() const;
+  void save_record(const std::optional<SuspendedGroup>& record) const;
 
-  RecordStore* const store_;
+  RecordStore* store_;
   const GroupLifeCycle& life_cycle_;
   attachment::Attachment& attachment_;
   const GroupId group_id_;

@@ -149,7 +149,7 @@ Future<Result<wire::CloseGroupResponse>> HostedGroup::request_close() {
 Future<std::optional<SuspendedGroup>> HostedGroup::request_suspend() {
   closing_.record_host_stop();
   if (life_cycle_.is_in<Incoming>()) {
-    suspended_.set_value(suspension_.detach_clients());
+    finish_suspension(suspension_.detach_clients());
   }
   request_end(EndRequest::kSuspend);
   if (life_cycle_.is_in<Reopening>()) {
@@ -568,6 +568,14 @@ Task<Result<>> HostedGroup::close_attachment() {
   co_return co_await closing_.flush_and_detach();
 }
 
+void HostedGroup::finish_suspension(std::optional<SuspendedGroup> suspended) {
+  if (suspended && !life_cycle_.is_in<Incoming>()) {
+    suspension_.add_log_positions(*suspended);
+  }
+  recorder_.save_final_record(suspended);
+  suspended_.set_value(std::move(suspended));
+}
+
 Task<> HostedGroup::suspend_attachment() {
   std::optional<SuspendedGroup> suspended = suspension_.detach_clients();
   if (suspended && suspended->definition().has_vm()) {
@@ -578,10 +586,7 @@ Task<> HostedGroup::suspend_attachment() {
   } else {
     std::ignore = co_await close_attachment();
   }
-  if (suspended) {
-    suspension_.add_log_positions(*suspended);
-  }
-  suspended_.set_value(std::move(suspended));
+  finish_suspension(std::move(suspended));
   end_life_cycle({ErrorCode::kUnavailable, kHostStopReason});
 }
 
@@ -590,11 +595,7 @@ Task<> HostedGroup::suspend_reopening() {
   const Error cause{ErrorCode::kUnavailable, kHostStopReason};
   closed_.set_value(Failure(cause));
   if (life_cycle_.get_end_request() == EndRequest::kSuspend) {
-    std::optional<SuspendedGroup> suspended = suspension_.detach_clients();
-    if (suspended) {
-      suspension_.add_log_positions(*suspended);
-    }
-    suspended_.set_value(std::move(suspended));
+    finish_suspension(suspension_.detach_clients());
   }
   co_return end_life_cycle(cause);
 }

@@ -117,6 +117,7 @@ class HostedGroup {
   void cancel_vm_tasks();
   Task<> stop_clients();
   Task<Result<>> close_attachment();
+  void finish_suspension(std::optional<SuspendedGroup> suspended);
   Task<> suspend_attachment();
   Task<> suspend_reopening();
   // These may destroy this object: the caller must return without using any member.

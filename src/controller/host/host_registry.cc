@@ -351,9 +351,11 @@ void HostRegistry::update_record(Host& host, const wire::HostStatus& status) {
   *record.mutable_cordon_owners() = host.record.cordon_owners();
   record.set_has_orphaned_run_lease(get_time() < run_leases_.get_orphan_end_time(status.name()));
   record.set_run_lease_bound(run_leases_.get_bound(status));
-  const bool has_crashed = host.record.incarnation() != 0 && !host.record.is_restarting() &&
+  const bool has_stopped =
+      host.record.is_restarting() || contains_value(status.stopped_incarnations(), host.record.incarnation());
+  const bool has_crashed = host.record.incarnation() != 0 &&
                            host.record.incarnation() != status.incarnation() &&
-                           !contains_value(status.stopped_incarnations(), host.record.incarnation());
+                           (!has_stopped || !status.crash_cause().empty());
   record.set_crash_count(host.record.crash_count() + (has_crashed ? 1 : 0));
   record.set_last_crash(host.record.last_crash());
   if (has_crashed) {
