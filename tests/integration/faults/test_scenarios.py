@@ -16,7 +16,7 @@ def test_every_fault_kind_causes_no_violation():
 
     assert (result["violation_count"], result["vms_stuck"], result["vms_running_twice"]) == (0, 0, 0)
     assert all(fault["fired_count"] == 1 for fault in result["faults"])
-    assert len({fault["kind"] for fault in result["faults"]}) == 9
+    assert len({fault["kind"] for fault in result["faults"]}) == 10
 
 
 def test_storage_rejects_delayed_writeback():

@@ -22,13 +22,15 @@ TARGETS = ("source_qemu", "destination_qemu", "source_libvirtd", "destination_li
            "destination_host", "storage", "memory_link", "libvirt_link")
 FAULTS = [(fault, target) for target in TARGETS for fault in ("kill", "freeze")]
 FAULTS += [("restart", "source_host"), ("restart", "destination_host"), ("abort", "job")]
+FAULTS += [("kill", "source_daemon"), ("kill", "destination_daemon")]
 SIGNALS = {"kill": signal.SIGKILL, "freeze": signal.SIGSTOP, "restart": signal.SIGTERM}
 if SELECTION := os.environ.get("HANDOFF_VIRSH_FAULT_PHASES"):
     SELECTED_PHASES = PHASES if SELECTION == "all" else SELECTION.split()
     CASES = {"-".join(fault): [(*fault, phase) for phase in SELECTED_PHASES] for fault in FAULTS}
 else:
     CASES = {"sample": [("freeze", "destination_qemu", "commit"), ("freeze", "destination_host", "commit"),
-                        ("kill", "source_libvirtd", "copy"), ("freeze", "memory_link", "stopped")]}
+                        ("kill", "source_libvirtd", "copy"), ("freeze", "memory_link", "stopped"),
+                        ("kill", "source_daemon", "commit")]}
 HOLD_SECONDS = 2
 PAUSE_DEADLINE_SECONDS = 2
 
@@ -44,6 +46,9 @@ def inject_fault(guest, links, fault, target):
     nodes = {"host": [libvirtd.host_name], "": ["storage-0", "storage-1"]}.get(program, [])
     pids = [guest.nodes[name]["pid"] for name in nodes]
     pids += [guest.nodes[name]["daemon_pid"] for name in nodes if program == "host"]
+    if program == "daemon":
+        guest.cluster.expects_daemon_crashes = True
+        pids.append(guest.nodes[libvirtd.host_name]["daemon_pid"])
     pids += libvirtd.list_qemu_pids() if program == "qemu" else []
     pids += [libvirtd.get_pid()] if program == "libvirtd" else []
 

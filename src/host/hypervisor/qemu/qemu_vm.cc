@@ -66,9 +66,8 @@ void QemuVm::initialize_adopted(const DetachedState& state) {
   adoption_ = {.is_sending_externally = state.is_sending_externally()};
   needs_cont_ = state.is_incoming();
   abort_.spawn([this]() -> Task<> {
-    // QEMU may have the gate's block node from an earlier migration, whose outcome may be open.
-    if (config_.spec.qemu().uses_libvirt() && co_await listen_on_gate() && !adoption_->may_run.is_ready()) {
-      gate_->hold_requests();
+    if (config_.spec.qemu().uses_libvirt()) {
+      co_await restore_gate();
     }
     std::ignore = co_await open_session(kNoCommandTimeout);
     co_await adoption_->may_run.wait();

@@ -114,6 +114,7 @@ class QemuVm : public hypervisor::VirtualMachine {
 
   // In qemu_vm_libvirt.cc.
   Task<Result<>> listen_on_gate();
+  Task<> restore_gate();
   Task<Result<>> close_gate();
   Task<Result<>> resume_external_incoming();
   Task<> unblock_libvirt_job();

@@ -28,6 +28,20 @@ Task<Result<>> QemuVm::listen_on_gate() {
   co_return {};
 }
 
+// QEMU may have the gate's block node from an earlier migration, whose outcome may be open. The kernel tears
+// down an io_uring asynchronously, so the socket of a daemon that has crashed may still be listening.
+Task<> QemuVm::restore_gate() {
+  const TimePoint deadline = get_time() + kGateTimeout;
+  for (Result<> listening; !(listening = co_await listen_on_gate()); co_await sleep_for(kInterruptDelay)) {
+    if (listening.error().code != ErrorCode::kAlreadyExists || get_time() > deadline) {
+      co_return;
+    }
+  }
+  if (!adoption_->may_run.is_ready()) {
+    gate_->hold_requests();
+  }
+}
+
 Task<Result<>> QemuVm::close_gate() {
   CO_RETURN_IF_ERROR(co_await listen_on_gate());
   co_return co_await run_with_timeout(gate_->close(monitor_), kGateTimeout, "a command to QEMU");
