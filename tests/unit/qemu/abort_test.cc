@@ -177,6 +177,7 @@ class AbortTest : public testing::Test {
       if (is_adopted_) {
         qemu_.is_running = true;
         vm.initialize_adopted({});
+        vm.continue_after_adoption();
       } else {
         CO_RETURN_IF_ERROR(co_await vm.initialize_new());
       }
