@@ -27,11 +27,14 @@ from data_path.system import DISK_COUNT, MIB, REPOSITORY, Settings, run_command 
 from drain.guest import (BRIDGE, CLIENT_ADDRESS, LoadedGuest, Workload, list_stop_durations_ms,  # noqa: E402
                          write_tracing_launcher)
 from drain.handoff import Handoff  # noqa: E402
-from drain.plain_qemu import CephQemu, FileQemu  # noqa: E402
+from drain.plain_qemu import CephQemu, FileQemu, ZstdFileQemu  # noqa: E402
 from drain.system import Environment, System, map_concurrently  # noqa: E402
 from ping_client import PingClient  # noqa: E402
 
-SYSTEMS = ["handoff", "ceph", "ceph-writeback", "file"]
+DEFAULT_SYSTEMS = ["handoff", "ceph", "ceph-writeback", "file"]
+SYSTEMS = [*DEFAULT_SYSTEMS, "file-zstd"]
+# The guest's directories whose files fill its RAM: programs, libraries and a PostgreSQL database.
+RAM_CONTENTS = {"random": [], "files": ["/usr", "/var/lib/postgresql"]}
 WORKLOADS = {"cached": Workload(500, flush_interval_ms=10_000),
              "flushed": Workload(100, writes_per_flush=10),
              "storm": Workload(500, flush_interval_ms=10_000, has_storm=True)}
@@ -41,8 +44,9 @@ SETTLING_SECONDS = 1.5
 # For the guest's kernel and services.
 RESERVED_MEBIBYTES = 256
 # A cell has the median and the maximum of a metric's values.
-COLUMNS = {"drain_seconds": "Drain, s", "ping_gap_ms": "Ping gap, ms", "write_stall_ms": "Write stall, ms",
-           "stop_to_resume_ms": "Stop to resume, ms", "ping_gap_before_ms": "Gap before, ms"}
+COLUMNS = {"drain_seconds": "Drain, s", "cpu_seconds": "CPU, s", "ping_gap_ms": "Ping gap, ms",
+           "write_stall_ms": "Write stall, ms", "stop_to_resume_ms": "Stop to resume, ms",
+           "ping_gap_before_ms": "Gap before, ms"}
 CACHE_DIRECTORY = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "handoff"
 IMAGE_DIRECTORY = CACHE_DIRECTORY / "debian"
 QEMU_DIRECTORY = CACHE_DIRECTORY / "qemu-10-rbd"
@@ -53,7 +57,7 @@ Row = dict[str, Any]
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS)
+    parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=DEFAULT_SYSTEMS)
     parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=list(WORKLOADS))
     parser.add_argument("--runs", type=int, default=3, help="drains of each system and workload (default: 3)")
     parser.add_argument("--guests", type=int, choices=range(1, 33), default=4, metavar="COUNT",
@@ -61,6 +65,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--memory-mib", type=int, default=1024, help="RAM of a guest (default: 1024)")
     parser.add_argument("--populated-mib", type=int,
                         help=f"RAM that a guest fills (default: all but {RESERVED_MEBIBYTES} MiB and 3%%)")
+    parser.add_argument("--contents", choices=RAM_CONTENTS, default="random",
+                        help="of that RAM: random bytes, or the guest's own files (default: random)")
+    parser.add_argument("--link-mbit", type=int, default=0,
+                        help="emulated link of each handoff host, and limit of QEMU's own migrations together")
     parser.add_argument("--channels", type=int, default=4, help="of QEMU's own migration (default: 4)")
     parser.add_argument("--baseline-seconds", type=float, default=4, help="load before a drain (default: 4)")
     parser.add_argument("--storm-mib", type=int, default=40,
@@ -73,6 +81,8 @@ def parse_arguments() -> argparse.Namespace:
     options = parser.parse_args()
     if options.runs < 1 or options.memory_mib < 2 * RESERVED_MEBIBYTES:
         parser.error(f"--runs must be positive, and --memory-mib at least {2 * RESERVED_MEBIBYTES}")
+    if options.link_mbit < 0:
+        parser.error(f"--link-mbit must not be negative: {options.link_mbit}")
     if options.populated_mib is None:
         options.populated_mib = options.memory_mib * 97 // 100 - RESERVED_MEBIBYTES
     options.systems = list(dict.fromkeys(options.systems)) + ["baseline"] * bool(options.baseline_programs)
@@ -83,13 +93,14 @@ def report_step(text: str) -> None:
     print(text, file=sys.stderr, flush=True)
 
 
-def restart_in_namespaces() -> None:
+def restart_in_namespaces(program_directory: Path) -> None:
     """The downloads come first, because the namespace has no route to the outside."""
     report_step("Preparing the packages, QEMU 10 and the Debian guest")
     run_command("bash", "-ec", 'source "$0" && install_packages "$@"', REPOSITORY / "scripts/common.sh",
                 "benchmarks/drain/packages.txt", "tools/debian_demo/packages.txt")
     run_command(REPOSITORY / "scripts/unpack-qemu10.sh", QEMU_DIRECTORY, "qemu-block-extra")
     run_command(REPOSITORY / "tools/debian_demo/build-image.sh", IMAGE_DIRECTORY)
+    os.environ["HANDOFF_ACCELERATOR"] = run_command(program_directory / "handoff-select-accelerator").strip()
     script = str(REPOSITORY / "scripts/run-with-bridge.sh")
     os.execv(script, [script, BRIDGE, f"{CLIENT_ADDRESS}/24", sys.executable, "-B", *sys.argv])
 
@@ -113,8 +124,8 @@ def create_systems(environment: Environment, options: argparse.Namespace) -> lis
                   for index in range(options.guests)]
         if ceph and "ceph" in name:
             systems.append(CephQemu(name, environment, guests, ceph, uses_writeback=name == "ceph-writeback"))
-        elif name == "file":
-            systems.append(FileQemu(name, environment, guests))
+        elif name.startswith("file"):
+            systems.append((FileQemu if name == "file" else ZstdFileQemu)(name, environment, guests))
         else:
             programs = options.programs if name == "handoff" else options.baseline_programs
             systems.append(Handoff(name, environment, guests, programs.resolve()))
@@ -132,6 +143,15 @@ def populate_memory(size: int) -> mmap.mmap:
     return memory
 
 
+def read_busy_seconds() -> float:
+    """Returns the total time in which the CPUs that this process may use have run any program."""
+    names = {f"cpu{index}" for index in os.sched_getaffinity(0)}
+    lines = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
+    # user, nice, system, irq and softirq
+    return sum(int(fields[index]) for fields in lines if fields[0] in names
+               for index in (1, 2, 3, 6, 7)) / os.sysconf("SC_CLK_TCK")
+
+
 def measure_drain(system: System, workload: Workload, baseline_seconds: float) -> Row:
     guests = system.guests
     with contextlib.ExitStack() as stack:
@@ -147,15 +167,19 @@ def measure_drain(system: System, workload: Workload, baseline_seconds: float) -
             time.sleep(baseline_seconds)
             start_storm()
             spare_memory.close()
+            initial_busy_seconds = read_busy_seconds()
             start_time = time.time()
             system.drain_guests()
             drain_end_time = time.time()
+            cpu_seconds = read_busy_seconds() - initial_busy_seconds
             time.sleep(SETTLING_SECONDS)
             end_time = time.time()
     system.finish_drain()
     trace_directory = system.environment.qemu_program.parent
     return {
         "drain_seconds": [drain_end_time - start_time],
+        "floor_seconds": system.get_floor_seconds(),
+        "cpu_seconds": [cpu_seconds],
         "ping_gap_ms": [pings.get_longest_gap_ms(guest.address, start_time + offset, end_time + offset)
                         for guest in guests],
         "write_stall_ms": [guest.get_longest_stall_ms(start_time, end_time) for guest in guests],
@@ -177,7 +201,7 @@ def run_comparison(stack: contextlib.ExitStack, options: argparse.Namespace) -> 
         stack, directory, write_tracing_launcher(f"{QEMU_DIRECTORY}/qemu-system-x86_64",
                                                  directory / "traces"),
         IMAGE_DIRECTORY, directory / "root.raw", options.memory_mib, options.channels,
-        options.storm_mib * MIB)
+        options.storm_mib * MIB, os.environ["HANDOFF_ACCELERATOR"], options.link_mbit * 10**6 // 8)
     report_step(f"Starting {', '.join(options.systems)}")
     run_command("qemu-img", "convert", "-Oraw", IMAGE_DIRECTORY / "root.qcow2", environment.raw_image_path)
     systems = create_systems(environment, options)
@@ -185,7 +209,8 @@ def run_comparison(stack: contextlib.ExitStack, options: argparse.Namespace) -> 
     guests = [guest for system in systems for guest in system.guests]
     report_step(f"Booting {len(guests)} guests, each of which fills {options.populated_mib} MiB")
     program = options.programs / "handoff-guest-load"
-    map_concurrently(lambda guest: guest.start_program(stack, program, options.populated_mib), guests)
+    map_concurrently(lambda guest: guest.start_program(stack, program, options.populated_mib,
+                                                       RAM_CONTENTS[options.contents]), guests)
     rows = []
     for _ in range(options.runs):
         for name in options.workloads:
@@ -202,7 +227,7 @@ def format_row(workload_name: str, system_name: str, rows: list[Row]) -> str:
     cells = [workload_name, system_name]
     for key in COLUMNS:
         values = [value for row in rows for value in row[key]]
-        precision = 2 if key == "drain_seconds" else 0
+        precision = {"drain_seconds": 2, "cpu_seconds": 1}.get(key, 0)
         cells.append(f"{statistics.median(values):.{precision}f} ({max(values):.{precision}f})")
     ratios = [value for row in rows for value in row["throughput_ratio"]]
     cells.append(f"{statistics.median(ratios):.0%} ({min(ratios):.0%})")
@@ -216,7 +241,10 @@ def print_table(rows: list[Row], options: argparse.Namespace) -> None:
         for system in options.systems:
             print(format_row(workload, system,
                              [row for row in rows if (row["workload"], row["system"]) == (workload, system)]))
-    print(f"\nMedian (worst). RAM and {sum(row['verified_block_count'] for row in rows)} blocks verified.")
+    print(f"\nMedian (worst). RAM and {sum(row['verified_block_count'] for row in rows)} blocks verified.",
+          f"Accelerator: {os.environ['HANDOFF_ACCELERATOR']}.")
+    if floors := [row["floor_seconds"] for row in rows if row["floor_seconds"]]:
+        print(f"The link needs {statistics.median(floors):.2f} s for the uncompressed data.")
 
 
 def main() -> None:
@@ -225,7 +253,7 @@ def main() -> None:
         sys.exit("compare_drain.py needs root for its network namespace")
     if "HANDOFF_IN_NAMESPACES" not in os.environ:
         os.environ["HANDOFF_IN_NAMESPACES"] = "1"
-        restart_in_namespaces()
+        restart_in_namespaces(options.programs)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with contextlib.ExitStack() as stack:
         rows = run_comparison(stack, options)

@@ -21,7 +21,8 @@ unset HANDOFF_CONFIG
 case ${1:-} in
   --debian)
     qemu=$(scripts/unpack-qemu10.sh)
-    run_debian_demo demo.py --qemu "$qemu" "${@:2}"
+    accelerator=$(build/bin/handoff-select-accelerator)
+    run_debian_demo demo.py --qemu "$qemu" --accelerator "$accelerator" "${@:2}"
     ;;
   --libvirt)
     install_packages tools/debian_demo/libvirt-packages.txt

@@ -37,8 +37,10 @@ class LoadedGuest(DebianGuest):
         # The arrival time of each heartbeat, which follows a completed write.
         self.write_times: list[float] = []
 
-    def start_program(self, stack: contextlib.ExitStack, program: Path, populated_mebibytes: int) -> None:
-        """Waits for the boot, and returns once the guest has filled its RAM."""
+    def start_program(self, stack: contextlib.ExitStack, program: Path, populated_mebibytes: int,
+                      directories: list[str]) -> None:
+        """Waits for the boot, and returns once the guest has filled its RAM with the files of `directories`,
+        or with random bytes if there are none."""
         wait_until(lambda: run_program(*self.ssh_command, "true", allows_failure=True).returncode == 0,
                    f"the boot of {self.name}")
         with program.open("rb") as file:
@@ -50,7 +52,8 @@ class LoadedGuest(DebianGuest):
         self.run_shell("install /run/load /root/load; sync")
         command = f"/root/load /dev/vdb {CLIENT_ADDRESS} {receiver.getsockname()[1]} {populated_mebibytes}"
         self._process = stack.enter_context(subprocess.Popen(
-            [*self.ssh_command, command], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0))
+            [*self.ssh_command, command, *directories], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+            bufsize=0))
         stack.callback(self._process.kill)
         self._read_line()
 

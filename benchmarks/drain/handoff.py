@@ -21,6 +21,7 @@ class Handoff(System):
         self.program_directory = program_directory
         self.hosts = ["host-0", "host-1"]
         self.storm_count = 0
+        self.last_drain: Any = None
 
     def run_cli(self, *arguments: object) -> Any:
         return json.loads(run_command(self.program_directory / "handoff", "--json", "--config",
@@ -29,6 +30,8 @@ class Handoff(System):
     def boot_guests(self) -> None:
         self.run_cli("cluster", "up", "--dir", self.directory, "--hosts", 2 + 2 * len(STORM_HOSTS),
                      f"--host-option=qemu-program={self.environment.qemu_program}",
+                     f"--host-option=qemu-accelerator={self.environment.accelerator}",
+                     f"--host-option=link-bandwidth={self.environment.link_bytes_per_second}B/s",
                      f"--host-option=history-dir={self.directory / 'history'}")
         self.environment.stack.callback(self.run_cli, "cluster", "down", "--dir", self.directory,
                                         "--timeout=0s")
@@ -47,8 +50,11 @@ class Handoff(System):
                      "--append", guest.kernel_arguments)
 
     def drain_guests(self) -> None:
-        self.run_cli("host", "drain", self.hosts[0], "--to", self.hosts[1])
+        self.last_drain = self.run_cli("host", "drain", self.hosts[0], "--to", self.hosts[1])
         self.hosts.reverse()
+
+    def get_floor_seconds(self) -> float | None:
+        return float(self.last_drain["drain_floor_seconds"]) if self.environment.link_bytes_per_second else None
 
     def finish_drain(self) -> None:
         self.run_cli("host", "uncordon", self.hosts[1])

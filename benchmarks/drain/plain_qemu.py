@@ -19,7 +19,8 @@ from .guest import BRIDGE, LoadedGuest
 from .system import DATA_DISK_SIZE, ROOT_DISK_SIZE, STORM_DISK_COUNT, Environment, System, map_concurrently
 
 # QEMU's defaults are 300 ms and 128 MiB/s.
-MIGRATION_PARAMETERS = {"downtime-limit": 10, "max-bandwidth": 1 << 40}
+DOWNTIME_LIMIT_MS = 10
+UNLIMITED_BANDWIDTH = 1 << 40
 CAPABILITIES = ["events", "multifd", "auto-converge"]
 FIO_START_SECONDS = 1
 
@@ -34,6 +35,8 @@ class Instance:
 
 class PlainQemu(System):
     """All guests migrate at once, and each destination starts by itself, which is the shortest sequence."""
+
+    compression = "none"
 
     @abc.abstractmethod
     def create_disks(self, guest: LoadedGuest) -> list[BlockDevice]:
@@ -52,7 +55,7 @@ class PlainQemu(System):
         monitor_path = Path(tempfile.mkdtemp(dir=self.directory)) / "monitor"
         arguments = [
             str(environment.qemu_program), "-nodefaults", "-no-user-config", "-name", f"guest={guest.name}",
-            "-machine", "pc-q35-7.2", "-accel", "tcg", "-cpu", "qemu64", "-m",
+            "-machine", "pc-q35-7.2", "-accel", environment.accelerator, "-cpu", "qemu64", "-m",
             f"{environment.memory_mebibytes}M",
             "-display", "none", "-serial", "null", "-qmp", f"unix:{monitor_path},server=on,wait=off",
             "-kernel", f"{environment.image_directory}/vmlinuz", "-initrd",
@@ -72,11 +75,14 @@ class PlainQemu(System):
     def migrate_guest(self, guest: LoadedGuest) -> None:
         source = self.instances[guest]
         destination = self.instances[guest] = self.start_qemu(guest, ["-incoming", "defer"])
+        # QEMU's limit counts compressed bytes. The guests have equal sizes, so equal shares fill the link.
+        bandwidth = self.environment.link_bytes_per_second // len(self.guests) or UNLIMITED_BANDWIDTH
         for instance, role in ((source, "client"), (destination, "server")):
             instance.monitor.execute_command("migrate-set-capabilities", {
                 "capabilities": [{"capability": name, "state": True} for name in CAPABILITIES]})
             instance.monitor.execute_command("migrate-set-parameters", {
-                **MIGRATION_PARAMETERS, "multifd-channels": self.environment.channel_count,
+                "downtime-limit": DOWNTIME_LIMIT_MS, "max-bandwidth": bandwidth,
+                "multifd-channels": self.environment.channel_count, "multifd-compression": self.compression,
                 "tls-creds": role})
         destination.monitor.execute_command("migrate-incoming", {"uri": "tcp:127.0.0.1:0"})
         port = destination.monitor.execute_command("query-migrate")["socket-address"][0]["port"]
@@ -99,6 +105,12 @@ class FileQemu(PlainQemu):
         return [{"driver": "qcow2", "cache": {"direct": True},
                  "file": {**options, "filename": str(root_path)}},
                 {**options, "filename": str(data_path)}]
+
+
+class ZstdFileQemu(FileQemu):
+    """With QEMU's fastest compression that needs no accelerator: zstd at its default level of 1."""
+
+    compression = "zstd"
 
 
 class CephQemu(PlainQemu):

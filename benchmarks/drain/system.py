@@ -31,6 +31,9 @@ class Environment:
     # Of QEMU's own migration.
     channel_count: int
     storm_disk_size: int
+    accelerator: str
+    # 0 is unlimited.
+    link_bytes_per_second: int
 
 
 class System(abc.ABC):
@@ -48,6 +51,10 @@ class System(abc.ABC):
     @abc.abstractmethod
     def drain_guests(self) -> None:
         """Migrates all guests. It includes the start of the destinations."""
+
+    def get_floor_seconds(self) -> float | None:
+        """Returns the time that the link needs for the last drain's uncompressed data, if that is known."""
+        return None
 
     def finish_drain(self) -> None:
         """Prepares the next drain."""

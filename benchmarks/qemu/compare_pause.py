@@ -3,12 +3,14 @@
 
 Every pause runs from the source's STOP event to the destination's RESUME event. The variants alternate.
 The throughput is the populated RAM divided by the time from QEMU's migrate command to RESUME.
+The CPU time is that of each handoff-host during a whole migration, for each GiB that it relays.
 The environment variable QEMU_PROGRAM selects another QEMU than the system's.
 """
 
 import argparse
 import contextlib
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -55,17 +57,27 @@ def run_program(*arguments: object) -> str:
     return result.stdout.strip()
 
 
+def read_cpu_seconds(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    # utime and stime
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
 class HandoffGuest:
     """A VM in a local cluster with TLS."""
 
     def __init__(self, program: Path, guest_directory: Path, directory: Path, cleanup: contextlib.ExitStack,
-                 memory_mib: int, populated_mib: int) -> None:
+                 memory_mib: int, populated_mib: int, accelerator: str) -> None:
         self._command = [program, "--json", "--config", directory / "config.toml"]
         self._run_command("cluster", "up", "--dir", directory, "--hosts", 2, "--storage", 3,
-                          "--host-option", f"qemu-program={SCRIPT_DIRECTORY / 'observed-qemu.sh'}")
+                          "--host-option", f"qemu-program={SCRIPT_DIRECTORY / 'observed-qemu.sh'}",
+                          "--host-option", f"qemu-accelerator={accelerator}")
         cleanup.callback(self._run_command, "cluster", "down", "--dir", directory)
         nodes = self._run_command("cluster", "status")["nodes"]
-        self._host_pids = [node["daemon_pid"] for node in nodes if node["role"] == "host"]
+        # A baseline may be a build without a launcher.
+        self._host_pids = {node["name"]: node.get("daemon_pid", node["pid"])
+                           for node in nodes if node["role"] == "host"}
+        self.cpu_seconds_per_gib: dict[str, list[float]] = {"source": [], "destination": []}
         self._run_command("image", "import", "base", guest_directory / "root.img")
         self._run_command("disk", "create", "root", "--size", "128M", "--base", "base")
         self._run_command("vm", "create", "guest", "--disk", "root", "--driver", "qemu",
@@ -83,14 +95,18 @@ class HandoffGuest:
         return str(self._run_command("vm", "console", "guest")["output"])
 
     def migrate_once(self) -> EventTimes:
+        initial_seconds = {name: read_cpu_seconds(pid) for name, pid in self._host_pids.items()}
         # The hold lets this program connect to the destination before its RESUME event.
         migration = self._run_command("vm", "migrate", "guest", "--no-wait",
                                       "--hold-phase", "converge", "--hold-duration", "200ms")
         source, self._monitor = self._monitor, self._connect_to_new_qemu()
         times = EventTimes(source.wait_for_event("MIGRATION", "setup"), source.wait_for_event("STOP"),
                            self._monitor.wait_for_event("RESUME"))
-        while self._run_command("migration", "show", migration["id"])["outcome"] == "pending":
+        seconds = {name: read_cpu_seconds(pid) - initial_seconds[name] for name, pid in self._host_pids.items()}
+        while (migration := self._run_command("migration", "show", migration["id"]))["outcome"] == "pending":
             time.sleep(0.01)
+        for side, values in self.cpu_seconds_per_gib.items():
+            values.append(seconds[migration[f"{side}_host"]] * 2**30 / migration["memory"]["sent_bytes"])
         return times
 
     def _run_command(self, *arguments: object) -> Any:
@@ -100,7 +116,8 @@ class HandoffGuest:
         previous_pid = self._pid
         deadline = time.monotonic() + TIMEOUT_SECONDS
         while time.monotonic() < deadline:
-            paths = [path for pid in self._host_pids for path in Path(f"/proc/{pid}").glob("task/*/children")]
+            paths = [path for pid in self._host_pids.values()
+                     for path in Path(f"/proc/{pid}").glob("task/*/children")]
             for self._pid in {pid for path in paths for pid in path.read_text().split()} - {previous_pid}:
                 try:
                     arguments = self.get_qemu_arguments()
@@ -221,8 +238,8 @@ def measure_migrations(guests: dict[str, Guest], round_count: int) -> dict[str, 
     return samples
 
 
-def compute_quantiles(values: list[float]) -> dict[str, float]:
-    return {name: round(get_percentile(values, percent), 1)
+def compute_quantiles(values: list[float], digit_count: int = 1) -> dict[str, float]:
+    return {name: round(get_percentile(values, percent), digit_count)
             for name, percent in (("min", 0), ("p50", 50), ("p90", 90), ("p99", 99), ("max", 100))}
 
 
@@ -234,28 +251,39 @@ def main() -> None:
     parser.add_argument("--variants", nargs="*", choices=VARIANTS, help="multifd needs QEMU 9.0 or later",
                         default=["autostart_unix", "controlled_unix", "controlled_tcp", "controlled_tls"])
     parser.add_argument("--bin-dir", type=Path, default=SCRIPT_DIRECTORY.parents[1] / "build/bin")
+    parser.add_argument("--baseline-bin-dirs", type=Path, nargs="*", default=[], metavar="DIRECTORY",
+                        help="adds other builds as variants")
     options = parser.parse_args()
     if options.rounds < 1:
         parser.error(f"--rounds must be positive: {options.rounds}")
     if not 0 <= options.populated_mib < options.memory_mib:
         parser.error(f"--populated-mib must be at least 0 and below --memory-mib: {options.populated_mib}")
     guest_directory = Path(run_program(options.bin_dir / "handoff-build-guest"))
+    accelerator = run_program(options.bin_dir / "handoff-select-accelerator")
     with contextlib.ExitStack() as cleanup:
         # /tmp is often a tmpfs, on which a flush costs nothing.
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory(dir="/var/tmp")))
-        handoff = HandoffGuest(options.bin_dir / "handoff", guest_directory, directory / "cluster", cleanup,
-                               options.memory_mib, options.populated_mib)
-        guests: dict[str, Guest] = {"handoff": handoff}
+        builds = {"handoff": options.bin_dir, **{str(path): path for path in options.baseline_bin_dirs}}
+        clusters = {name: HandoffGuest(path / "handoff", guest_directory, directory / f"cluster-{index}",
+                                       cleanup, options.memory_mib, options.populated_mib, accelerator)
+                    for index, (name, path) in enumerate(builds.items())}
+        handoff = clusters["handoff"]
+        guests: dict[str, Guest] = {**clusters}
         for name in options.variants:
             guests[name] = SharedFileGuest(
                 handoff.get_qemu_arguments(), guest_directory / "root.img", directory / name, cleanup, name)
         samples = measure_migrations(guests, options.rounds)
-    result = {"pause_ms": {name: compute_quantiles([(times.resume - times.stop) * 1000 for times in values])
-                           for name, values in samples.items()}}
+    result: dict[str, Any] = {
+        "accelerator": accelerator,
+        "pause_ms": {name: compute_quantiles([(times.resume - times.stop) * 1000 for times in values])
+                     for name, values in samples.items()}}
     if gigabits := options.populated_mib * 2**23 / 1e9:
         result["gigabits_per_second"] = {
             name: compute_quantiles([gigabits / (times.resume - times.setup) for times in values])
             for name, values in samples.items()}
+        result["host_cpu_seconds_per_gib"] = {
+            name: {side: compute_quantiles(values, 2) for side, values in guest.cpu_seconds_per_gib.items()}
+            for name, guest in clusters.items()}
     print(json.dumps(result))
 
 

@@ -92,10 +92,12 @@ def check_guest(cluster: Cluster, guest: DebianGuest) -> int:
 def run_demo(cluster: Cluster, options: argparse.Namespace) -> dict[str, Any]:
     report_step("Starting a cluster with TLS, and importing the image")
     cluster.run_command("cluster", "up", "--dir", cluster.directory, "--hosts", 3,
-                        "--host-option", f"qemu-program={options.qemu}", "--host-option", "qemu-cpu=Westmere")
+                        "--host-option", f"qemu-program={options.qemu}", "--host-option", "qemu-cpu=Westmere",
+                        "--host-option", f"qemu-accelerator={options.accelerator}")
     cluster.run_command("image", "import", "debian", options.guest / "root.qcow2")
     with ThreadPoolExecutor(options.guests) as pool:
-        report_step(f"Booting {options.guests} guests under software emulation, and starting pgbench")
+        accelerator = "KVM" if options.accelerator == "kvm" else "software emulation"
+        report_step(f"Booting {options.guests} guests under {accelerator}, and starting pgbench")
         guests = list(pool.map(lambda index: create_guest(cluster, options, index), range(options.guests)))
         report_step("Draining host-0")
         result = drain_host(cluster, guests)
@@ -120,6 +122,8 @@ def parse_options() -> argparse.Namespace:
     for name in ("--handoff", "--guest"):
         parser.add_argument(name, type=Path, required=True, help=argparse.SUPPRESS)
     parser.add_argument("--qemu", required=True, help="QEMU program (default: QEMU 10 from backports)")
+    parser.add_argument("--accelerator", choices=["kvm", "tcg"], default="tcg",
+                        help="(default of scripts/demo.sh: kvm if a guest boots with it)")
     parser.add_argument("--guests", type=int, choices=range(1, 65), metavar="COUNT",
                         default=min(max(len(os.sched_getaffinity(0)) // 4, 1), 4),
                         help="number of guests (default: one for every 4 cores, at most 4)")

@@ -1,8 +1,9 @@
 // handoff-guest-load, the load of benchmarks/compare_drain.py. It runs inside a Linux guest.
 //
-// Usage: handoff-guest-load DISK CLIENT_ADDRESS CLIENT_PORT POPULATED_MIB
+// Usage: handoff-guest-load DISK CLIENT_ADDRESS CLIENT_PORT POPULATED_MIB [DIRECTORY...]
 //
-// It fills RAM, prints "ready", and then executes the lines of its input:
+// It fills RAM with files of the directories, or else with random bytes. It prints "ready", and then executes
+// the lines of its input:
 //   start WRITES_PER_SECOND WRITES_PER_FLUSH FLUSH_INTERVAL_MS
 //     Writes random 4 KiB blocks, and sends a heartbeat after each. The flushes of the interval do not
 //     block the writes. 0 turns off either kind of flush.
@@ -22,6 +23,7 @@
 #include <thread>
 #include <utility>
 
+#include "tools/qemu_guest/file_memory.h"
 #include "tools/qemu_guest/heartbeat.h"
 #include "tools/qemu_guest/memory_load.h"
 
@@ -108,7 +110,7 @@ class DiskLoad {
   std::jthread flusher_;
 };
 
-void run_commands(DiskLoad& disk, const MemoryLoad& memory) {
+void run_commands(DiskLoad& disk, const auto& memory) {
   std::cout << "ready" << '\n' << std::flush;
   for (std::string command; std::cin >> command;) {
     if (Workload workload;
@@ -129,14 +131,20 @@ void run_commands(DiskLoad& disk, const MemoryLoad& memory) {
 }  // namespace handoff::verifier
 
 int main(int argc, char** argv) try {
-  if (argc != 5) {
-    std::cerr << "Usage: handoff-guest-load DISK CLIENT_ADDRESS CLIENT_PORT POPULATED_MIB\n";
+  if (argc < 5) {
+    std::cerr << "Usage: handoff-guest-load DISK CLIENT_ADDRESS CLIENT_PORT POPULATED_MIB [DIRECTORY...]\n";
     return 2;
   }
   handoff::verifier::DiskLoad disk(
       argv[1],
       {.sin_family = AF_INET, .sin_port = htons(std::stoi(argv[3])), .sin_addr = {inet_addr(argv[2])}});
-  handoff::verifier::run_commands(disk, handoff::verifier::MemoryLoad(std::stoull(argv[4])));
+  const uint64_t mebibyte_count = std::stoull(argv[4]);
+  if (argc == 5) {
+    handoff::verifier::run_commands(disk, handoff::verifier::MemoryLoad(mebibyte_count));
+  } else {
+    handoff::verifier::run_commands(disk,
+                                    handoff::verifier::FileMemory(mebibyte_count, {argv + 5, argv + argc}));
+  }
 } catch (const std::exception& error) {
   std::cerr << "handoff-guest-load: " << error.what() << "\n";
   return EXIT_FAILURE;

@@ -40,7 +40,8 @@ def libvirt_uri():
 
 @pytest.fixture
 def libvirt_cluster(libvirt_uri, make_cluster):
-    return start_qemu_cluster(make_cluster(), "--host-option", f"libvirt-uri={libvirt_uri}")
+    return start_qemu_cluster(make_cluster(), "--host-option", f"libvirt-uri={libvirt_uri}",
+                              accelerator="tcg")
 
 
 @pytest.fixture
@@ -102,7 +103,8 @@ def test_a_crash_kernel_that_starts_during_a_graceful_restart_is_reported(libvir
 
 
 def test_a_domain_keeps_its_write_cache_mode_and_survives_its_panic(libvirt_uri, make_cluster):
-    cluster = start_qemu_cluster(make_cluster(), "--host-option", f"libvirt-uri={libvirt_uri}")
+    cluster = start_qemu_cluster(make_cluster(), "--host-option", f"libvirt-uri={libvirt_uri}",
+                                 accelerator="tcg")
     guest = QemuGuest(cluster, driver="libvirt", write_through=1, unknown_nmi_panic=1)
     guest.migrate_to("host-1")
     virsh = ["virsh", "-c", libvirt_uri]

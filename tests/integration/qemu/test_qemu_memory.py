@@ -29,7 +29,7 @@ def test_a_guest_that_rewrites_its_memory_migrates_intact(make_cluster, tmp_path
 
 
 def test_qemu_7_synchronizes_its_dirty_bitmap_only_at_the_start_and_after_the_stop(make_cluster):
-    guest = QemuGuest(start_qemu_cluster(make_cluster()), rewrite_memory_mib=16)
+    guest = QemuGuest(start_qemu_cluster(make_cluster(), accelerator="tcg"), rewrite_memory_mib=16)
     source = guest.find_process("host-0").connect_monitor()
     migration_id = guest.start_migration("host-1", "--hold-phase", "commit", "--hold-duration", "3s")
     source.wait_for_event("MIGRATION", "completed")
@@ -39,7 +39,8 @@ def test_qemu_7_synchronizes_its_dirty_bitmap_only_at_the_start_and_after_the_st
 
 
 def test_a_padded_guest_migrates_intact_in_a_single_pass_of_qemu_10(make_cluster, tmp_path):
-    cluster = start_qemu_cluster(make_cluster(), program=write_padding_qemu_program(tmp_path, 10))
+    cluster = start_qemu_cluster(make_cluster(), program=write_padding_qemu_program(tmp_path, 10),
+                                 accelerator="tcg")
     guest = QemuGuest(cluster, rewrite_memory_mib=4)
     restart_with_padded_guest(cluster, "host-0")
     guest.assert_runs_only_on("host-0")
@@ -54,7 +55,7 @@ def test_a_padded_guest_migrates_intact_in_a_single_pass_of_qemu_10(make_cluster
 
 
 def test_an_abort_in_the_final_pass_of_qemu_7_keeps_the_memory_intact(make_cluster):
-    guest = QemuGuest(start_qemu_cluster(make_cluster()), rewrite_memory_mib=16)
+    guest = QemuGuest(start_qemu_cluster(make_cluster(), accelerator="tcg"), rewrite_memory_mib=16)
     migration_id, source = guest.start_limited_migration(
         "host-0", "host-1", "--hold-phase", "release", "--hold-duration", "3s", pause_deadline="3s")
     destination_pid = guest.find_process("host-1").pid
@@ -67,7 +68,7 @@ def test_an_abort_in_the_final_pass_of_qemu_7_keeps_the_memory_intact(make_clust
 
 
 def test_a_second_pass_of_qemu_7_aborts_the_migration(make_cluster):
-    guest = QemuGuest(start_qemu_cluster(make_cluster()), rewrite_memory_mib=4)
+    guest = QemuGuest(start_qemu_cluster(make_cluster(), accelerator="tcg"), rewrite_memory_mib=4)
     migration_id, source = guest.start_limited_migration("host-0", "host-1")
     source.execute_command("migrate-set-parameters", {"downtime-limit": 1000, "max-bandwidth": 64 << 20})
     reason = guest.wait_for_outcome(migration_id, "aborted")["reason"]
@@ -108,7 +109,8 @@ def test_pages_that_the_guest_has_freed_are_not_copied(make_cluster, tmp_path):
 
 def test_a_guest_moves_to_a_newer_qemu_and_cannot_return_after_a_boot_there(make_cluster, tmp_path):
     program = write_qemu_program(tmp_path / "qemu", 10)
-    cluster = start_qemu_cluster(make_cluster(), "--node-option", f"host-1:qemu-program={program}")
+    cluster = start_qemu_cluster(make_cluster(), "--node-option", f"host-1:qemu-program={program}",
+                                 accelerator="tcg")
     guest = QemuGuest(cluster, rewrite_memory_mib=4)
     for host in ["host-1", "host-0", "host-1"]:
         guest.migrate_to(host)

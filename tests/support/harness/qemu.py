@@ -24,6 +24,12 @@ def get_guest_directory():
 
 
 @functools.cache
+def get_accelerator():
+    """Returns "kvm" if a guest boots with it on this machine, and otherwise "tcg"."""
+    return run_program(get_program_path("handoff-select-accelerator")).stdout.strip()
+
+
+@functools.cache
 def get_qemu10_program():
     return Path(run_program(Path(__file__).parents[3] / "scripts/unpack-qemu10.sh").stdout.strip())
 
@@ -36,9 +42,12 @@ def write_qemu_program(path, version=7, arguments=""):
     return path
 
 
-def start_qemu_cluster(cluster, *arguments, program=OBSERVED_QEMU, **run_options):
-    """Starts 2 hosts, and imports the guest's disk as the image "base"."""
-    cluster.start("--hosts", 2, "--host-option", f"qemu-program={program}", *arguments, **run_options)
+def start_qemu_cluster(cluster, *arguments, program=OBSERVED_QEMU, accelerator=None, **run_options):
+    """Starts 2 hosts, and imports the guest's disk as the image "base". A test of the emulator's own
+    behavior passes the accelerator "tcg"."""
+    cluster.start("--hosts", 2, "--host-option", f"qemu-program={program}",
+                  "--host-option", f"qemu-accelerator={accelerator or get_accelerator()}", *arguments,
+                  **run_options)
     cluster.run_json("image", "import", "base", get_guest_directory() / "root.img")
     return cluster
 

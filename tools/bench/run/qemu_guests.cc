@@ -169,6 +169,10 @@ Result<std::string> unpack_qemu10(const Step& check_interrupt, const std::string
   return run_setup_script(check_interrupt, "handoff-unpack-qemu10", scratch_directory);
 }
 
+Result<std::string> select_accelerator(const Step& check_interrupt, const std::string& scratch_directory) {
+  return run_setup_script(check_interrupt, "handoff-select-accelerator", scratch_directory);
+}
+
 Result<> enter_bridge_namespaces(const Step& check_interrupt, const std::string& bridge,
                                  const std::string& scratch_directory) {
   RETURN_IF_ERROR(run_setup_script(check_interrupt, "handoff-build-guest", scratch_directory));

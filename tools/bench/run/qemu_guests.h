@@ -8,6 +8,8 @@ namespace handoff::bench {
 
 // Unpacks QEMU 10 unless it is cached, and returns the path of its program.
 Result<std::string> unpack_qemu10(const Step& check_interrupt, const std::string& scratch_directory);
+// Returns "kvm" if a guest boots with it on this machine, and otherwise "tcg".
+Result<std::string> select_accelerator(const Step& check_interrupt, const std::string& scratch_directory);
 
 // Moves this thread, and the threads and processes that it starts, into new network and mount namespaces
 // that have `bridge`. It first builds the guest, whose download needs the machine's network.

@@ -50,6 +50,10 @@ Result<std::unique_ptr<Testbed>> Testbed::start(const Scenario& scenario, const 
   if (fleet.uses_qemu10) {
     ASSIGN_OR_RETURN(qemu_program, unpack_qemu10(check_interrupt, scratch_directory));
   }
+  std::string accelerator;
+  if (std::ranges::any_of(scenario.vm_classes, [](const VmClass& vms) { return vms.spec.has_qemu(); })) {
+    ASSIGN_OR_RETURN(accelerator, select_accelerator(check_interrupt, scratch_directory));
+  }
   if (!fleet.bridge.empty()) {
     RETURN_IF_ERROR(enter_bridge_namespaces(check_interrupt, fleet.bridge, scratch_directory));
   }
@@ -81,6 +85,9 @@ Result<std::unique_ptr<Testbed>> Testbed::start(const Scenario& scenario, const 
   options.daemon_options["host"]["history-dir"] = testbed->get_history_directory();
   if (fleet.uses_qemu10) {
     options.daemon_options["host"]["qemu-program"] = qemu_program;
+  }
+  if (!accelerator.empty()) {
+    options.daemon_options["host"].try_emplace("qemu-accelerator", accelerator);
   }
   if (scenario.uses_proxies()) {
     RETURN_IF_ERROR(testbed->start_proxies(fleet, options));
