@@ -304,6 +304,9 @@ Task<MetricsSnapshot> Host::collect_metrics() {
   total.add_counter("handoff_host_migration_sent_bytes_total",
                     "RAM, warm blocks and writeback that were sent for migrations.",
                     migration_limiter_->get_reserved_bytes());
+  total.add_counter("handoff_host_memory_compression_saved_bytes_total",
+                    "The bytes by which compression has shrunk the RAM of outgoing migrations.",
+                    options_.compression_budget ? options_.compression_budget->get_saved_bytes() : 0);
   co_return total;
 }
 
@@ -325,6 +328,11 @@ Task<Result<std::unique_ptr<HostShard>>> Host::create_shard(size_t shard_index, 
   const std::string bound_address = listener->get_address();
   shard->rpc_server.accept_from(
       divert_memory_channels(std::move(listener), shard->groups, shard->link_probes));
+  if (!options_.migration_address.empty()) {
+    CO_ASSIGN_OR_RETURN(listener, runtime.get_network().listen_for_peers(options_.migration_address));
+    shard->rpc_server.accept_from(
+        divert_memory_channels(std::move(listener), shard->groups, shard->link_probes));
+  }
   if (shard_index == 0 && !options_.hook_socket_path.empty()) {
     CO_ASSIGN_OR_RETURN(auto hook_listener,
                         runtime.get_network().listen("unix:" + options_.hook_socket_path));

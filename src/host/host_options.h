@@ -23,6 +23,8 @@ struct HostOptions {
   std::string listen_address;
   // If empty, the bound address.
   std::string advertise_address;
+  // An address of this host on a network for guest memory, with a port other than 0. May be empty.
+  std::string migration_address;
   std::vector<std::string> controller_addresses;
   // Both must exist.
   std::string data_directory;
@@ -46,6 +48,8 @@ struct HostOptions {
   std::function<void(wire::HostStatus&)> add_driver_status = [](wire::HostStatus& /*status*/) {};
   std::function<int64_t()> get_certificate_expiry_time_ns = [] { return 0; };
   std::shared_ptr<TaskRunner> transfer_runner = std::make_shared<TaskRunner>();
+  // If null, the host does not compress guest memory.
+  std::shared_ptr<CompressionBudget> compression_budget;
   // Called once on each shard.
   std::function<attachment::Hypervisors(Runtime& runtime, size_t shard_index)> create_hypervisors;
 };

@@ -17,7 +17,8 @@ struct HostShard {
         nbd_server(std::move(nbd_listener)),
         hypervisors(options.create_hypervisors(runtime, shard_index)),
         groups({runtime, storage_pool, cache_shard, std::move(migration_limiter), copy_schedulers, nbd_server,
-                socket_path, hypervisors, *options.transfer_runner, cleanup_tasks},
+                socket_path, hypervisors, *options.transfer_runner, cleanup_tasks, options.compression_budget,
+                options.migration_address},
                options.record_store.get()),
         rpc_server(runtime) {
     storage_pool.set_link_priority(cache_shard.get_link_priority());

@@ -270,6 +270,9 @@ wire::GroupLoad HostedGroup::get_load() const {
   load.set_dirty_bytes(writeback.dirty_bytes);
   load.set_write_bytes_per_second(static_cast<uint64_t>(writeback.dirty_bytes_per_second));
   *load.mutable_memory() = attachment_.get_vm()->get_memory_usage();
+  if (!attachment_.get_environment().compression_budget) {
+    load.mutable_memory()->clear_compressed_fraction();
+  }
   return load;
 }
 

@@ -7,6 +7,7 @@
 #include "base/common/names.h"
 #include "base/daemon/daemon.h"
 #include "base/io/race.h"
+#include "base/process/proc_files.h"
 #include "base/process/process_handle.h"
 #include "base/runtime/transfer_threads.h"
 #include "base/uring/listening_socket.h"
@@ -38,7 +39,26 @@ Result<std::pair<std::string, std::string>> parse_label(const std::string& text)
 struct ProcessOptions {
   std::vector<std::string> labels;
   Duration hang_timeout = 3s;
+  std::string compression_mode = "auto";
 };
+
+Result<> validate_compression_mode(const std::string& mode) {
+  if (mode != "auto" && mode != "always" && mode != "off") {
+    return make_error(ErrorCode::kInvalidArgument, "{} is not auto, always or off", quote_text(mode));
+  }
+  return {};
+}
+
+// Other hosts connect to the same text.
+Result<> validate_migration_address(const std::string& address) {
+  RETURN_IF_ERROR(daemon::validate_address(address));
+  if (address.starts_with("0.0.0.0:") || address.starts_with("[::]:") || address.ends_with(":0")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "other hosts cannot connect to {}: expected a specific address and port",
+                      quote_text(address));
+  }
+  return {};
+}
 
 constexpr uint64_t kDefaultVmMemory = UINT64_MAX;
 
@@ -66,6 +86,12 @@ void declare_options(daemon::OptionSet& set, HostOptions& options, ProcessOption
   set.add_duration("max-replica-wait", options.max_replica_wait,
                    "Excess latency above which writeback does not wait for a replica that no quorum needs",
                    {1ms, 30s});
+  set.add_string("migration-address", options.migration_address,
+                 "Address on a separate network, which carries guest RAM between hosts that both have one",
+                 validate_migration_address);
+  set.add_string("memory-compression", process_options.compression_mode,
+                 "auto compresses outgoing guest RAM while the link is full and CPUs are idle; always; off",
+                 validate_compression_mode);
   options.vm_memory_capacity_bytes = kDefaultVmMemory;
   set.add_size("vm-memory", options.vm_memory_capacity_bytes,
                "Memory that placement may assign to VMs; 0 is unlimited");
@@ -111,6 +137,9 @@ Result<uring::SharedDescriptor> open_retained_memory(const std::string& name) {
 
 Result<> retain_listeners(const HostOptions& options, size_t shard_count) {
   std::vector<std::string> texts{options.listen_address};
+  if (!options.migration_address.empty()) {
+    texts.push_back(options.migration_address);
+  }
   for (size_t index = 0; index < shard_count; ++index) {
     texts.push_back(fmt::format("unix:{}/{}", options.socket_directory, get_nbd_socket_name(index)));
   }
@@ -179,6 +208,13 @@ Task<Result<>> run_host(daemon::Context& context, const launcher::LauncherClient
   TaskScope tasks;
   tasks.spawn(refresh_machine_addresses(*context.get_runtimes()[0], machine_addresses));
   options.link_bytes_per_second = common.get_link_speed();
+  if (process_options.compression_mode != "off") {
+    options.compression_budget = std::make_shared<CompressionBudget>(
+        CompressionBudget::Options{.read_idle_time = uring::read_idle_cpu_time,
+                                   .link_bytes_per_second = options.link_bytes_per_second,
+                                   .is_forced = process_options.compression_mode == "always"},
+        get_time());
+  }
   options.listen_address = common.listen_address;
   options.advertise_address = common.advertise_address;
   options.controller_addresses = common.controller_addresses;

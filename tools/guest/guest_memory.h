@@ -27,14 +27,15 @@ class GuestMemory {
   // The versions of all pages add up to write_count.
   uint64_t get_version(uint64_t page_index, uint64_t write_count) const;
 
-  // Returns incompressible bytes that all guests of the process share, without a copy.
+  // Returns bytes that all guests of the process share, without a copy.
   // Precondition: page_count <= kMaxRunPageCount.
-  static Buffer get_contents(uint64_t boot_id, uint64_t first_page_index, uint64_t page_count,
-                             uint64_t version);
+  Buffer get_contents(uint64_t boot_id, uint64_t first_page_index, uint64_t page_count,
+                      uint64_t version) const;
 
  private:
   uint64_t page_count_;
   uint64_t rewritten_page_count_;
+  bool is_compressible_;
 };
 
 // Precedes the contents of consecutive pages with the same version in a memory stream.

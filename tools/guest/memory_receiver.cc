@@ -79,7 +79,7 @@ Task<Result<>> MemoryReceiver::receive_runs(Stream& stream) {
 Result<> MemoryReceiver::record_run(const PageRunHeader& header, const Buffer& contents) {
   boot_id_ = boot_id_.value_or(header.boot_id);
   const Buffer expected =
-      GuestMemory::get_contents(*boot_id_, header.first_page_index, header.page_count, header.version);
+      memory_.get_contents(*boot_id_, header.first_page_index, header.page_count, header.version);
   if (contents.as_string_view() != expected.as_string_view()) {
     return make_error(ErrorCode::kCorruption,
                       "guest RAM is corrupt: first_page_index={} page_count={} version={}",

@@ -122,8 +122,8 @@ Task<Result<>> MemorySender::send_ranges(size_t channel_index, std::vector<PageR
       for (; index < stripe_end && memory_.get_version(index, write_count_) == header.version; ++index) {
         ++header.page_count;
       }
-      BufferList buffers{encode_header(header), GuestMemory::get_contents(boot_id_, header.first_page_index,
-                                                                          header.page_count, header.version)};
+      BufferList buffers{encode_header(header), memory_.get_contents(boot_id_, header.first_page_index,
+                                                                     header.page_count, header.version)};
       CO_RETURN_IF_ERROR(co_await stream.write_all(std::move(buffers)));
       sent_bytes_ += header.page_count * GuestMemory::kPageSize;
       remaining_bytes_ -= header.page_count * GuestMemory::kPageSize;

@@ -29,6 +29,19 @@ class Stream {
   // Reads at least one byte into `destination`. End of stream is kUnavailable.
   virtual Task<Result<size_t>> read_some(Buffer destination) = 0;
   virtual Task<Result<>> write_all(BufferList buffers) = 0;
+  // Returns memory for a later write. A socket can pass it to the kernel without a copy: a Unix socket in any
+  // write, and a TCP socket in write_by_reference. For long bulk transfers.
+  virtual Buffer allocate_send_buffer(size_t size) { return Buffer::allocate(size); }
+  // Like read_some, into memory from another stream's allocate_send_buffer. TLS decrypts directly into it.
+  virtual Task<Result<size_t>> read_for_relay(Buffer destination) {
+    return read_some(std::move(destination));
+  }
+  // Like write_all, but the kernel may still refer to the returned buffers. The caller must keep them until
+  // the peer has confirmed that it has read the bytes, or until the caller's last write.
+  virtual Task<Result<BufferList>> write_by_reference(BufferList buffers) {
+    CO_RETURN_IF_ERROR(co_await write_all(std::move(buffers)));
+    co_return BufferList();
+  }
   // Makes pending and later operations fail with kUnavailable.
   virtual void close() = 0;
   // True if the peer is known to have closed the connection, even while received data is still unread.

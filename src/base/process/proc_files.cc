@@ -1,5 +1,6 @@
 #include "base/process/proc_files.h"
 
+#include <sched.h>
 #include <unistd.h>
 
 #include <charconv>
@@ -77,6 +78,26 @@ std::optional<uint64_t> read_status_field(pid_t pid, std::string_view field_name
     }
   }
   return std::nullopt;
+}
+
+Duration read_idle_cpu_time() {
+  cpu_set_t usable_cpus{};
+  sched_getaffinity(0, sizeof(usable_cpus), &usable_cpus);
+  std::ifstream file("/proc/stat");
+  int64_t tick_count = 0;
+  // The first line has the sums.
+  std::string line;
+  std::getline(file, line);
+  while (std::getline(file, line) && line.starts_with("cpu")) {
+    size_t cpu_index = 0;
+    int64_t ignored = 0;
+    int64_t idle_ticks = 0;
+    int64_t io_wait_ticks = 0;
+    std::istringstream(line.substr(3)) >> cpu_index >> ignored >> ignored >> ignored >> idle_ticks >>
+        io_wait_ticks;
+    tick_count += CPU_ISSET(cpu_index, &usable_cpus) ? idle_ticks + io_wait_ticks : 0;
+  }
+  return Duration(1s) / sysconf(_SC_CLK_TCK) * tick_count;
 }
 
 }  // namespace handoff::uring

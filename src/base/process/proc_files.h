@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/common/clock.h"
 #include "base/common/result.h"
 
 namespace handoff::uring {
@@ -31,5 +32,7 @@ Result<ProcessStat> read_process_stat(pid_t pid);
 std::vector<std::string> read_process_strings(pid_t pid, std::string_view file_name);
 // Returns the number in the line `field_name` of /proc/PID/status. Sizes are in KiB.
 std::optional<uint64_t> read_status_field(pid_t pid, std::string_view field_name);
+// Returns the total time since the boot in which the CPUs that this thread may use have been idle.
+Duration read_idle_cpu_time();
 
 }  // namespace handoff::uring

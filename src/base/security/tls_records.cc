@@ -49,19 +49,21 @@ Failure make_record_error(std::string_view cause) {
 }  // namespace
 
 Buffer RecordEncoder::encode_records(std::span<const TrafficKey::Bytes> fragments,
-                                     bool is_key_update_requested) {
+                                     bool is_key_update_requested,
+                                     const std::function<Buffer(size_t)>& allocate_output,
+                                     CipherOutput mode) {
   size_t remaining_size = 0;
   for (const TrafficKey::Bytes fragment : fragments) {
     remaining_size += fragment.size();
   }
   const bool needs_key_update = is_key_update_requested || key_->get_record_count() >= kRecordsPerKey;
   const size_t record_count = align_up(remaining_size, kMaxContentSize) / kMaxContentSize;
-  Buffer records = Buffer::allocate(remaining_size + record_count * kRecordOverhead +
-                                    (needs_key_update ? kKeyUpdateMessage.size() + kRecordOverhead : 0));
+  Buffer records = allocate_output(remaining_size + record_count * kRecordOverhead +
+                                   (needs_key_update ? kKeyUpdateMessage.size() + kRecordOverhead : 0));
   std::byte* output = records.data();
   if (needs_key_update) {
     record_fragments_.push_back(std::as_bytes(std::span(kKeyUpdateMessage)));
-    output = write_record(SSL3_RT_HANDSHAKE, kKeyUpdateMessage.size(), output);
+    output = write_record(SSL3_RT_HANDSHAKE, kKeyUpdateMessage.size(), output, mode);
     key_->update_key();
   }
   size_t content_size = 0;
@@ -73,21 +75,25 @@ Buffer RecordEncoder::encode_records(std::span<const TrafficKey::Bytes> fragment
       content_size += size;
       remaining_size -= size;
       if (content_size == kMaxContentSize || remaining_size == 0) {
-        output = write_record(SSL3_RT_APPLICATION_DATA, std::exchange(content_size, 0), output);
+        output = write_record(SSL3_RT_APPLICATION_DATA, std::exchange(content_size, 0), output, mode);
       }
     }
   }
   return records;
 }
 
-std::byte* RecordEncoder::write_record(uint8_t content_type, size_t content_size, std::byte* output) {
+std::byte* RecordEncoder::write_record(uint8_t content_type, size_t content_size, std::byte* output,
+                                       CipherOutput mode) {
   const RecordHeader header{.body_size = content_size + kTrailerSize};
   std::memcpy(output, &header, sizeof(header));
   record_fragments_.push_back(std::as_bytes(std::span(&content_type, 1)));
-  // The cipher's stores stall on memory that another core has cached, and those of memcpy do not.
-  alignas(64) std::array<std::byte, kMaxContentSize + kTrailerSize> body;
-  key_->encrypt_record({output, sizeof(header)}, record_fragments_, body.data());
-  std::memcpy(output + sizeof(header), body.data(), header.body_size);
+  if (mode == CipherOutput::kDirect) {
+    key_->encrypt_record({output, sizeof(header)}, record_fragments_, output + sizeof(header));
+  } else {
+    alignas(64) std::array<std::byte, kMaxContentSize + kTrailerSize> body;
+    key_->encrypt_record({output, sizeof(header)}, record_fragments_, body.data());
+    std::memcpy(output + sizeof(header), body.data(), header.body_size);
+  }
   record_fragments_.clear();
   return output + content_size + kRecordOverhead;
 }
@@ -99,15 +105,17 @@ RecordDecoder::RecordDecoder(std::unique_ptr<TrafficKey> key, Buffer input, Tick
       end_(buffer_.size()),
       target_capacity_(kMinReceiveCapacity) {}
 
-Result<size_t> RecordDecoder::decode_records(std::span<std::byte> destination) {
+Result<size_t> RecordDecoder::decode_records(std::span<std::byte> destination, CipherOutput mode) {
   size_t filled_size = 0;
   while (filled_size < destination.size() && !error_) {
+    const std::span<std::byte> space = destination.subspan(filled_size);
     if (plaintext_.empty()) {
       const size_t record_size = get_required_size();
       if (end_ - begin_ < record_size) {
         break;
       }
-      auto content = decode_record(buffer_.as_span().subspan(begin_, record_size));
+      auto content = decode_record(buffer_.as_span().subspan(begin_, record_size),
+                                   mode == CipherOutput::kDirect ? space : space.first(0));
       begin_ += record_size;
       if (!content) {
         error_ = std::move(content.error());
@@ -115,8 +123,10 @@ Result<size_t> RecordDecoder::decode_records(std::span<std::byte> destination) {
       }
       plaintext_ = *content;
     }
-    const size_t size = std::min(plaintext_.size(), destination.size() - filled_size);
-    std::copy_n(plaintext_.data(), size, destination.data() + filled_size);
+    const size_t size = std::min(plaintext_.size(), space.size());
+    if (plaintext_.data() != space.data()) {
+      std::copy_n(plaintext_.data(), size, space.data());
+    }
     plaintext_ = plaintext_.subspan(size);
     filled_size += size;
   }
@@ -135,7 +145,8 @@ size_t RecordDecoder::get_required_size() const {
   return sizeof(header) + (is_valid(header) ? header.body_size.value() : 0);
 }
 
-Result<std::span<std::byte>> RecordDecoder::decode_record(std::span<std::byte> record) {
+Result<std::span<std::byte>> RecordDecoder::decode_record(std::span<std::byte> record,
+                                                          std::span<std::byte> space) {
   if (const RecordHeader header = read_header(record.data()); !is_valid(header)) {
     return make_record_error(
         fmt::format("invalid record header: type={} length={}", header.outer_type, header.body_size.value()));
@@ -143,8 +154,11 @@ Result<std::span<std::byte>> RecordDecoder::decode_record(std::span<std::byte> r
   const TicketHandler handle_ticket = std::exchange(handle_ticket_, nullptr);
   const Buffer encrypted_record = handle_ticket ? Buffer::copy_from(record) : Buffer();
   const std::span<std::byte> body = record.subspan(sizeof(RecordHeader));
-  std::span<std::byte> content = body.first(body.size() - TrafficKey::kTagSize);
-  if (!key_->decrypt_record(record.first(sizeof(RecordHeader)), body)) {
+  const size_t content_size = body.size() - TrafficKey::kTagSize;
+  std::span<std::byte> content = (space.size() >= content_size ? space : body).first(content_size);
+  if (!key_->decrypt_record(record.first(sizeof(RecordHeader)), body, content.data())) {
+    // No unauthenticated byte stays in the caller's memory.
+    std::ranges::fill(content, std::byte{0});
     return make_record_error("bad record mac");
   }
   // Zeros may follow the content type.

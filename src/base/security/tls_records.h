@@ -11,16 +11,22 @@
 
 namespace handoff::security {
 
+// Where the cipher writes. Its stores stall on memory that a device or another core has cached, and those of
+// memcpy do not, so only guest memory is faster without the copy. See journal/decisions/relay-copies.md.
+enum class CipherOutput : uint8_t { kCopied, kDirect };
+
 class RecordEncoder {
  public:
   explicit RecordEncoder(std::unique_ptr<TrafficKey> key) : key_(std::move(key)) {}
 
   // Returns the concatenation of `fragments` in the smallest number of records.
-  Buffer encode_records(std::span<const TrafficKey::Bytes> fragments, bool is_key_update_requested = false);
+  Buffer encode_records(std::span<const TrafficKey::Bytes> fragments, bool is_key_update_requested = false,
+                        const std::function<Buffer(size_t)>& allocate_output = Buffer::allocate,
+                        CipherOutput mode = CipherOutput::kCopied);
 
  private:
   // Encrypts record_fragments_ and clears it. Returns the end of the record.
-  std::byte* write_record(uint8_t content_type, size_t content_size, std::byte* output);
+  std::byte* write_record(uint8_t content_type, size_t content_size, std::byte* output, CipherOutput mode);
 
   std::unique_ptr<TrafficKey> key_;
   std::vector<TrafficKey::Bytes> record_fragments_;
@@ -38,7 +44,7 @@ class RecordDecoder {
 
   // Fills as much of `destination` as the input allows. Returns 0 if it needs
   // input. An error is permanent, and is returned after the plaintext that preceded it.
-  Result<size_t> decode_records(std::span<std::byte> destination);
+  Result<size_t> decode_records(std::span<std::byte> destination, CipherOutput mode = CipherOutput::kCopied);
 
   // Returns the space to receive ciphertext into. Precondition: decode_records has just returned 0.
   Buffer prepare_input();
@@ -50,8 +56,8 @@ class RecordDecoder {
  private:
   // Returns the size of the first buffered record, or of a header while that is incomplete.
   size_t get_required_size() const;
-  // Decrypts `record` in place, and returns its application data.
-  Result<std::span<std::byte>> decode_record(std::span<std::byte> record);
+  // Decrypts `record` into `space`, or in place if it does not fit. Returns its application data.
+  Result<std::span<std::byte>> decode_record(std::span<std::byte> record, std::span<std::byte> space);
 
   std::unique_ptr<TrafficKey> key_;
   // Null after the first record.

@@ -25,10 +25,11 @@ struct Connection {
   bool is_closed = false;
 };
 
-Task<Result<size_t>> read_plaintext(std::shared_ptr<Connection> connection, Buffer destination) {
+Task<Result<size_t>> read_plaintext(std::shared_ptr<Connection> connection, Buffer destination,
+                                    CipherOutput mode) {
   RecordDecoder& decoder = connection->decoder;
   while (!connection->is_closed) {
-    CO_ASSIGN_OR_RETURN(const size_t size, decoder.decode_records(destination.as_span()));
+    CO_ASSIGN_OR_RETURN(const size_t size, decoder.decode_records(destination.as_span(), mode));
     if (size > 0) {
       co_return size;
     }
@@ -62,6 +63,20 @@ Task<Result<>> write_plaintext(std::shared_ptr<Connection> connection, BufferLis
   co_return {};
 }
 
+// Encrypts all of `buffers` at once, into memory that the transport need not copy.
+Task<Result<BufferList>> write_plaintext_by_reference(std::shared_ptr<Connection> connection,
+                                                      BufferList buffers) {
+  std::vector<std::span<const std::byte>> fragments;
+  std::ranges::transform(buffers, std::back_inserter(fragments), &Buffer::as_span);
+  Stream& transport = *connection->transport;
+  BufferList records{
+      std::exchange(connection->unsent_ticket, {}),
+      connection->encoder.encode_records(
+          fragments, connection->decoder.take_key_update_request(),
+          [&transport](size_t size) { return transport.allocate_send_buffer(size); }, CipherOutput::kDirect)};
+  co_return co_await transport.write_by_reference(std::move(records));
+}
+
 class TlsStream final : public Stream {
  public:
   TlsStream(std::shared_ptr<Connection> connection, PeerIdentity peer_identity)
@@ -69,10 +84,16 @@ class TlsStream final : public Stream {
   ~TlsStream() override { close(); }
 
   Task<Result<size_t>> read_some(Buffer destination) override {
-    return read_plaintext(connection_, std::move(destination));
+    return read_plaintext(connection_, std::move(destination), CipherOutput::kCopied);
+  }
+  Task<Result<size_t>> read_for_relay(Buffer destination) override {
+    return read_plaintext(connection_, std::move(destination), CipherOutput::kDirect);
   }
   Task<Result<>> write_all(BufferList buffers) override {
     return write_plaintext(connection_, std::move(buffers));
+  }
+  Task<Result<BufferList>> write_by_reference(BufferList buffers) override {
+    return write_plaintext_by_reference(connection_, std::move(buffers));
   }
 
   // Sends no close_notify: every end of a Stream is an error, so a truncation is never taken for success.

@@ -118,11 +118,11 @@ void TrafficKey::encrypt_record(Bytes header, std::span<const Bytes> fragments, 
   IMB_AES128_GCM_ENC_FINALIZE(functions, key, &context, position, kTagSize);
 }
 
-bool TrafficKey::decrypt_record(Bytes header, std::span<std::byte> body) {
+bool TrafficKey::decrypt_record(Bytes header, std::span<std::byte> body, std::byte* output) {
   std::array<uint8_t, kTagSize> computed_tag;
   gcm_context_data context;
   IMB_AES128_GCM_DEC(get_cipher_functions(), &state_->expanded_key, &context,
-                     reinterpret_cast<uint8_t*>(body.data()), get_address(body), body.size() - kTagSize,
+                     reinterpret_cast<uint8_t*>(output), get_address(body), body.size() - kTagSize,
                      state_->take_nonce().data(), get_address(header), header.size(), computed_tag.data(),
                      kTagSize);
   return CRYPTO_memcmp(computed_tag.data(), body.last(kTagSize).data(), kTagSize) == 0;

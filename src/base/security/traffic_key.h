@@ -36,9 +36,10 @@ class TrafficKey {
 
   // Writes the ciphertext of the concatenated `fragments` and then the tag to `output`.
   void encrypt_record(Bytes header, std::span<const Bytes> fragments, std::byte* output);
-  // Decrypts `body`, the ciphertext and the tag, in place. Returns false if the record is not authentic, in
-  // which case the result must not be used. Precondition: body.size() >= kTagSize.
-  [[nodiscard]] bool decrypt_record(Bytes header, std::span<std::byte> body);
+  // Decrypts `body`, the ciphertext and the tag, to `output`, which may be its start. Returns false if the
+  // record is not authentic, in which case the result must not be used. Precondition: body.size() >=
+  // kTagSize.
+  [[nodiscard]] bool decrypt_record(Bytes header, std::span<std::byte> body, std::byte* output);
 
  private:
   struct State;

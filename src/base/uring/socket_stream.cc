@@ -10,6 +10,7 @@
 #include "base/common/sizes.h"
 #include "base/uring/close_tracker.h"
 #include "base/uring/event_loop.h"
+#include "base/uring/splice_writer.h"
 #include "base/uring/system_call.h"
 #include "base/uring/write_cursor.h"
 
@@ -22,11 +23,14 @@ constexpr int kKeepaliveIntervalSeconds = 10;
 constexpr int kKeepaliveProbeCount = 3;
 // A busy event loop leaves the copy of a send of this size to a kernel thread.
 constexpr size_t kMinOffloadedSendSize = 192 * kKiB;
+// A shorter transfer does not repay the pipe and the page faults of a SpliceWriter.
+constexpr uint64_t kMinSplicedTransferSize = 16 * kMiB;
 
 // Shared with pending operations, which may outlive the Stream.
 struct Connection {
   ConnectedSocket socket;
   bool is_closed = false;
+  std::unique_ptr<SpliceWriter> splice_writer = nullptr;
 };
 
 // A stream belongs to no ring, so it can move to another thread while no operation is pending.
@@ -74,8 +78,27 @@ Task<Result<>> send_all(std::shared_ptr<Connection> connection, BufferList buffe
         });
     CO_ASSIGN_OR_RETURN(const size_t sent_size, get_transferred_size(*connection, result, "send to"));
     cursor->advance(sent_size);
+    if (connection->splice_writer) {
+      connection->splice_writer->record_copied_bytes(sent_size);
+    }
   }
   co_return {};
+}
+
+Task<Result<>> splice_all(std::shared_ptr<Connection> connection, BufferList buffers) {
+  if (const int result = co_await connection->splice_writer->splice_buffers(std::move(buffers)); result < 0) {
+    CO_RETURN_IF_ERROR(get_transferred_size(*connection, result, "send to"));
+  }
+  co_return {};
+}
+
+Task<Result<BufferList>> send_by_reference(std::shared_ptr<Connection> connection, BufferList buffers) {
+  if (connection->splice_writer && connection->splice_writer->can_splice(buffers)) {
+    CO_RETURN_IF_ERROR(co_await splice_all(std::move(connection), buffers));
+    co_return std::move(buffers);
+  }
+  CO_RETURN_IF_ERROR(co_await send_all(std::move(connection), std::move(buffers)));
+  co_return BufferList();
 }
 
 class SocketStream final : public Stream {
@@ -92,7 +115,25 @@ class SocketStream final : public Stream {
   Task<Result<size_t>> read_some(Buffer destination) override {
     return receive_some(connection_, std::move(destination));
   }
-  Task<Result<>> write_all(BufferList buffers) override { return send_all(connection_, std::move(buffers)); }
+  Task<Result<>> write_all(BufferList buffers) override {
+    const SpliceWriter* const writer = connection_->splice_writer.get();
+    const bool can_splice = writer != nullptr && writer->retains_buffers() && writer->can_splice(buffers);
+    return (can_splice ? splice_all : send_all)(connection_, std::move(buffers));
+  }
+  Task<Result<BufferList>> write_by_reference(BufferList buffers) override {
+    return send_by_reference(connection_, std::move(buffers));
+  }
+
+  Buffer allocate_send_buffer(size_t size) override {
+    std::unique_ptr<SpliceWriter>& writer = connection_->splice_writer;
+    if (!writer && (allocated_send_bytes_ += size) >= kMinSplicedTransferSize) {
+      // Without descriptors for a pipe, the writes continue to copy until the next attempt.
+      allocated_send_bytes_ = 0;
+      writer = SpliceWriter::create(connection_->socket.descriptor).value_or(nullptr);
+    }
+    std::optional<Buffer> buffer = writer ? writer->allocate_buffer(size) : std::nullopt;
+    return buffer ? std::move(*buffer) : Buffer::allocate(size);
+  }
 
   void close() override {
     if (!std::exchange(connection_->is_closed, true)) {
@@ -121,6 +162,7 @@ class SocketStream final : public Stream {
  private:
   std::shared_ptr<Connection> connection_;
   std::shared_ptr<CloseTracker> close_tracker_;
+  uint64_t allocated_send_bytes_ = 0;
 };
 
 Result<> set_tcp_options(const Descriptor& descriptor) {

@@ -20,6 +20,24 @@ constexpr uint64_t kMinMemoryFactor = 8;
 constexpr uint64_t kMinSampleSize = 512 * kMiB;
 // The number of concurrent writebacks that delay the first VM's RAM copy.
 constexpr size_t kConcurrentWritebackCount = 4;
+// LZ4 and the relay together. Each channel of a copy uses one CPU.
+constexpr double kCompressedBytesPerCpuSecond = 384 * kMiB;
+constexpr double kMaxCompressionCpuCount = 4;
+
+// Returns the RAM that crosses the link. What the source's CPUs cannot compress meanwhile crosses it as it
+// is.
+double estimate_link_memory_bytes(const Group& group, double bytes_per_second,
+                                  const wire::DrainMeasurement& load) {
+  double fraction = 1;
+  if (const double sampled = group.load.memory().compressed_fraction(); sampled > 0 && bytes_per_second > 0) {
+    const double cpu_count = load.has_compression_cpu_count()
+                                 ? std::min(load.compression_cpu_count(), kMaxCompressionCpuCount)
+                                 : kMaxCompressionCpuCount;
+    const double saved_bytes_per_second = cpu_count * kCompressedBytesPerCpuSecond * (1 - sampled);
+    fraction = std::max(sampled, bytes_per_second / (bytes_per_second + saved_bytes_per_second));
+  }
+  return fraction * estimate_copied_memory_bytes(group, bytes_per_second / fraction);
+}
 
 // Returns 0 if bytes_per_second is unknown.
 Duration compute_transfer_duration(double byte_count, double write_bytes_per_second,
@@ -105,7 +123,7 @@ Duration schedule_durations(const std::vector<Duration>& durations, size_t slot_
 // A VM's RAM copy follows its writeback, which shares the bandwidth with the next few VMs. Returns when the
 // last copy ends, if the writeback of all `groups` takes writeback_duration.
 Duration schedule_copies(const std::vector<Group*>& groups, Duration writeback_duration,
-                         double link_bytes_per_second) {
+                         double link_bytes_per_second, const wire::DrainMeasurement& load) {
   double total_dirty_bytes = 1;
   for (const Group* group : groups) {
     total_dirty_bytes += group->load.dirty_bytes();
@@ -124,7 +142,7 @@ Duration schedule_copies(const std::vector<Group*>& groups, Duration writeback_d
         std::chrono::duration_cast<Duration>(writeback_duration * (preceding_bytes / total_dirty_bytes));
     link_free_time =
         std::max(link_free_time, convergence_time) +
-        compute_transfer_duration(estimate_copied_memory_bytes(*groups[index], link_bytes_per_second), 0,
+        compute_transfer_duration(estimate_link_memory_bytes(*groups[index], link_bytes_per_second, load), 0,
                                   link_bytes_per_second);
   }
   return std::max(writeback_duration, link_free_time);
@@ -161,21 +179,23 @@ Duration estimate_drain_duration(const Inventory& inventory, const v1::DrainRequ
     source.memory_bytes = load.warm_bytes();
     source.link_bytes_per_second = api::get_lower_bandwidth(
         make_drain_host(inventory, host, request).link_bytes_per_second(), load.link_bytes_per_second());
+    double uncompressed_bytes = source.memory_bytes;
     std::vector<Duration> durations;
     const std::vector<Group*> groups = list_groups_in_drain_order(inventory, host);
     for (const Group* group : groups) {
       const Duration overhead = group->record.vm().has_qemu() ? qemu_overhead : stand_in_overhead;
       max_overhead = std::max(max_overhead, overhead);
       durations.push_back(overhead + Duration(group->record.vm().workload().precopy_duration_ns()));
-      source.memory_bytes += estimate_copied_memory_bytes(*group, source.link_bytes_per_second);
+      source.memory_bytes += estimate_link_memory_bytes(*group, source.link_bytes_per_second, load);
+      uncompressed_bytes += estimate_copied_memory_bytes(*group, source.link_bytes_per_second);
       // On average, a VM stays for half of the drain.
       source.write_bytes_per_second += group->load.write_bytes_per_second() / 2.0;
     }
     const Duration writeback_duration = compute_transfer_duration(
         source.dirty_bytes, source.write_bytes_per_second, load.writeback_bytes_per_second());
     source_duration =
-        std::max({source_duration, compute_transfer_duration(source.memory_bytes, 0, memory_rate),
-                  schedule_copies(groups, writeback_duration, source.link_bytes_per_second)});
+        std::max({source_duration, compute_transfer_duration(uncompressed_bytes, 0, memory_rate),
+                  schedule_copies(groups, writeback_duration, source.link_bytes_per_second, load)});
     has_memory |= host.load.memory_bytes > 0;
     slot_duration =
         std::max(slot_duration,

@@ -80,6 +80,12 @@ Result<> plan_move(const HostMap& hosts, HostSelector& selector, CapacityReserva
     plan.add_warnings(fmt::format("vm {} moves only if host {} has these files: {}", group.get_name(),
                                   destination->get_name(), fmt::join(files, " ")));
   }
+  if (group.load.memory().lacks_huge_pages() && plan.warnings_size() < kMaxWarningCount) {
+    plan.add_warnings(
+        fmt::format("vm {} has no huge pages, which doubles the CPU time of its migration; the log of host "
+                    "{} has the cause",
+                    group.get_name(), source.get_name()));
+  }
   v1::PlannedMove& move = *plan.add_moves();
   move.set_vm(group.get_name());
   move.set_source_host(source.get_name());

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/common/bandwidth_limiter.h"
+#include "base/common/compression_budget.h"
 #include "base/io/task_runner.h"
 #include "host/cache/cache_shard.h"
 #include "host/hypervisor/hypervisor.h"
@@ -34,6 +35,10 @@ struct Environment {
   TaskRunner& transfer_runner;
   // For work that outlives an attachment.
   TaskScope& cleanup_tasks;
+  // Null if the host does not compress guest memory.
+  std::shared_ptr<CompressionBudget> compression_budget = nullptr;
+  // Where other hosts reach this one on the migration network. Empty if it has none.
+  std::string migration_address = {};
 };
 
 }  // namespace handoff::attachment

@@ -46,6 +46,7 @@ Task<Result<>> DestinationClient::prepare_handoff(wire::PrepareRequest request) 
   id_ = response.id();
   is_network_pending_ = response.is_network_pending();
   memory_channel_count_ = response.memory_channel_count();
+  migration_address_ = response.migration_address();
   co_return {};
 }
 

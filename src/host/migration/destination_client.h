@@ -21,8 +21,9 @@ class DestinationClient {
   Task<Result<>> prepare_handoff(wire::PrepareRequest request);
   // Waits until the destination passes the guest's packets, and meanwhile keeps the cause in wait_reason.
   Task<Result<>> wait_for_network(std::string& wait_reason);
-  MemoryDestination get_memory_destination() const {
-    return {client_.get_endpoint(), id_, memory_channel_count_};
+  MemoryDestination get_memory_destination(const MemoryEnvironment& environment) const {
+    return {environment.select_endpoint(client_.get_endpoint(), migration_address_), id_,
+            memory_channel_count_};
   }
   Task<Result<wire::CacheUpdateResult>> update_cache(size_t disk_index, cache::OutgoingUpdate update);
   // Succeeds if the destination exchanges full-size packets with a quorum of every log, and passes those of
@@ -52,6 +53,7 @@ class DestinationClient {
   wire::HandoffId id_;
   bool is_network_pending_ = false;
   uint32_t memory_channel_count_ = 0;
+  std::string migration_address_;
 };
 
 }  // namespace handoff::migration

@@ -253,6 +253,7 @@ Task<Result<wire::PrepareResponse>> IncomingMigration::prepare_attachment() {
                         co_await attachment_.get_vm()->listen_for_memory(request_.memory_channel_count()));
     CO_RETURN_IF_ERROR(co_await memory_receiver_.set_listener(listener, request_.memory_channel_count()));
     response.set_memory_channel_count(listener.channel_count);
+    response.set_migration_address(attachment_.get_environment().migration_address);
     response.set_is_network_pending(!check_network());
   }
   co_return response;

@@ -2,8 +2,10 @@
 
 #include <cstring>
 
+#include "base/rpc/client.h"
 #include "host/migration/memory_receiver.h"
 #include "host/migration/memory_sender.h"
+#include "protocol/methods/migration_methods.h"
 
 namespace handoff::migration {
 namespace {
@@ -28,10 +30,19 @@ class ZeroStream final : public Stream {
 
 }  // namespace
 
-Task<Result<uint64_t>> measure_link(MemoryEnvironment environment, wire::MeasureDrainRequest request) {
+Task<Result<uint64_t>> measure_link(Runtime& runtime, MemoryEnvironment environment,
+                                    wire::MeasureDrainRequest request) {
   MemoryDestination destination{
       .endpoint = {request.destination_address(), 0, {Role::kHost, request.destination_host()}},
       .channel_count = kProbeChannelCount};
+  if (environment.has_migration_network) {
+    rpc::Client client(runtime, destination.endpoint);
+    CO_ASSIGN_OR_RETURN(const auto reply, co_await client.call(wire::kMeasureLink, {}, kReceiveTimeout));
+    destination.endpoint =
+        environment.select_endpoint(destination.endpoint, reply.message.migration_address());
+  }
+  // The zeros would shrink to nothing.
+  environment.compression_budget.reset();
   destination.id.set_migration_id(kProbeMigrationId);
   MemorySender sender(environment, std::move(destination),
                       std::make_shared<BandwidthLimiter>(request.max_bytes_per_second()));

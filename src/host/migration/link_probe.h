@@ -11,7 +11,8 @@ namespace handoff::migration {
 inline constexpr MigrationId kProbeMigrationId{};
 
 // Returns bytes per second, at most request.max_bytes_per_second. Fails if the destination takes no data.
-Task<Result<uint64_t>> measure_link(MemoryEnvironment environment, wire::MeasureDrainRequest request);
+Task<Result<uint64_t>> measure_link(Runtime& runtime, MemoryEnvironment environment,
+                                    wire::MeasureDrainRequest request);
 
 // Acknowledges and discards the chunks of `channel`, whose header has been read, for a bounded time.
 Task<> receive_link_probe(MemoryEnvironment environment, std::unique_ptr<Stream> channel);

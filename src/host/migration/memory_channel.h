@@ -27,12 +27,20 @@ struct ChannelHeader {
 };
 
 struct ChunkHeader {
+  // Of the hypervisor's bytes. At most kMaxChunkSize.
   boost::endian::little_uint32_t size;
+  // Of the bytes that follow. If it is less than `size`, they are an LZ4 block.
+  boost::endian::little_uint32_t payload_size;
   boost::endian::little_uint32_t is_final_pass;
 };
 
-// From the destination: how many bytes of the chunks its hypervisor's socket has accepted in total.
-using Acknowledgement = boost::endian::little_uint64_t;
+// From the destination. Both fields are totals.
+struct Acknowledgement {
+  // The uncompressed bytes that its hypervisor's socket has accepted.
+  boost::endian::little_uint64_t offset;
+  // The time that those writes took.
+  boost::endian::little_uint64_t write_duration_ns;
+};
 
 template <typename T>
 Buffer encode_fields(const T& fields) {
@@ -44,11 +52,24 @@ struct MemoryEnvironment {
   Network& network;
   TaskRunner& transfer_runner;
   LinkPriority& link_priority;
+  // Null if the host does not compress.
+  std::shared_ptr<CompressionBudget> compression_budget = nullptr;
+  bool has_migration_network = false;
+
+  // Returns where the channels to the host at `endpoint` connect: to migration_address, if both hosts are on
+  // the migration network.
+  Endpoint select_endpoint(Endpoint endpoint, const std::string& migration_address) const {
+    if (has_migration_network && !migration_address.empty()) {
+      endpoint.address = migration_address;
+    }
+    return endpoint;
+  }
 };
 
 inline MemoryEnvironment get_memory_environment(const attachment::Environment& environment) {
   return {environment.runtime.get_network(), environment.transfer_runner,
-          environment.cache_shard.get_link_priority()};
+          environment.cache_shard.get_link_priority(), environment.compression_budget,
+          !environment.migration_address.empty()};
 }
 
 }  // namespace handoff::migration

@@ -1,43 +1,12 @@
 #include "host/migration/memory_receiver.h"
 
-#include <cstring>
-
 #include "base/common/log.h"
 #include "base/io/link_wait.h"
 #include "base/io/race.h"
+#include "host/migration/chunk_decoder.h"
 
 namespace handoff::migration {
 namespace {
-
-// Separates the chunks of a channel from their headers, wherever its reads end.
-class ChunkParser {
- public:
-  BufferList extract_payload(Buffer input) {
-    BufferList payload;
-    while (!input.empty()) {
-      const size_t size =
-          std::min(input.size(), payload_size_ > 0 ? payload_size_ : sizeof(header_) - header_size_);
-      if (payload_size_ > 0) {
-        payload.push_back(input.slice(0, size));
-        payload_size_ -= size;
-      } else {
-        std::memcpy(reinterpret_cast<std::byte*>(&header_) + header_size_, input.data(), size);
-        header_size_ = (header_size_ + size) % sizeof(header_);
-        payload_size_ = header_size_ == 0 ? header_.size.value() : 0;
-      }
-      input = input.slice(size, input.size() - size);
-    }
-    return payload;
-  }
-
-  bool is_final_pass() const { return header_.is_final_pass != 0; }
-
- private:
-  ChunkHeader header_{};
-  // The received bytes of an incomplete header, and the missing bytes of the current chunk.
-  size_t header_size_ = 0;
-  size_t payload_size_ = 0;
-};
 
 // Runs on one transfer thread.
 class ChannelReceiver {
@@ -51,17 +20,22 @@ class ChannelReceiver {
  private:
   // Never waits for a claim, because the next chunk may be of the final pass that has it.
   Task<Result<>> relay_chunks() {
-    ChunkParser parser;
-    while (true) {
-      const Buffer buffer = Buffer::allocate(kMaxChunkSize);
-      CO_ASSIGN_OR_RETURN(const size_t size, co_await peer_.read_some(buffer));
-      BufferList payload = parser.extract_payload(buffer.slice(0, size));
-      if (parser.is_final_pass() && !final_pass_) {
-        final_pass_ = priority_.claim_for_final_pass(get_time());
+    ChunkDecoder decoder([this](size_t size) { return hypervisor_.allocate_send_buffer(size); });
+    for (Buffer input;;) {
+      if (input.empty()) {
+        input = hypervisor_.allocate_send_buffer(kMaxChunkSize);
+        CO_ASSIGN_OR_RETURN(const size_t size, co_await peer_.read_for_relay(input));
+        input = input.slice(0, size);
       }
-      const size_t payload_size = get_total_size(payload);
-      CO_RETURN_IF_ERROR(co_await hypervisor_.write_all(std::move(payload)));
-      relayed_bytes_ += payload_size;
+      CO_ASSIGN_OR_RETURN(BufferList output, decoder.decode_chunks(input));
+      const TimePoint start_time = get_time();
+      if (decoder.is_final_pass() && !final_pass_) {
+        final_pass_ = priority_.claim_for_final_pass(start_time);
+      }
+      const size_t output_size = get_total_size(output);
+      CO_RETURN_IF_ERROR(co_await hypervisor_.write_all(std::move(output)));
+      write_duration_ += get_time() - start_time;
+      relayed_bytes_ += output_size;
       relayed_.notify_all();
     }
   }
@@ -76,8 +50,9 @@ class ChannelReceiver {
         co_await sleep_for(kLinkPollInterval);
       }
       acknowledged_bytes = relayed_bytes_;
-      CO_RETURN_IF_ERROR(
-          co_await peer_.write_all(BufferList(1, encode_fields(Acknowledgement(acknowledged_bytes)))));
+      const Acknowledgement message{.offset = acknowledged_bytes,
+                                    .write_duration_ns = write_duration_.count()};
+      CO_RETURN_IF_ERROR(co_await peer_.write_all(BufferList(1, encode_fields(message))));
     }
   }
 
@@ -86,6 +61,7 @@ class ChannelReceiver {
   LinkPriority& priority_;
   LinkPriority::Claim final_pass_;
   uint64_t relayed_bytes_ = 0;
+  Duration write_duration_{};
   Condition relayed_;
 };
 
@@ -93,7 +69,11 @@ Task<> relay_channel(std::unique_ptr<Stream> peer, std::unique_ptr<Stream> hyper
                      std::shared_ptr<LinkPriority> priority) {
   ChannelReceiver receiver(*peer, *hypervisor, *priority);
   const Result<> result = co_await receiver.run();
-  log_debug("incoming memory channel ended: cause={}", result.error().message);
+  if (is_transient(result.error())) {
+    log_debug("incoming memory channel ended: cause={}", result.error().message);
+  } else {
+    log_warning("incoming memory channel failed: error={}", result.error().message);
+  }
   hypervisor->close();
   peer->close();
 }

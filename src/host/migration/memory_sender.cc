@@ -9,6 +9,7 @@
 #include "base/io/link_wait.h"
 #include "base/io/race.h"
 #include "base/io/stream_reader.h"
+#include "host/migration/chunk_compressor.h"
 
 namespace handoff::migration {
 namespace {
@@ -23,8 +24,13 @@ constexpr size_t kMaxReadAheadSize = 16 * kMiB;
 // Runs on one transfer thread.
 class ChannelSender {
  public:
-  ChannelSender(Stream& input, Stream& peer, MemoryLinkState& state, BandwidthLimiter& limiter)
-      : input_(input), peer_(peer), state_(state), limiter_(limiter) {}
+  ChannelSender(Stream& input, Stream& peer, MemoryLinkState& state, BandwidthLimiter& limiter,
+                std::shared_ptr<CompressionBudget> compression_budget)
+      : input_(input),
+        peer_(peer),
+        state_(state),
+        limiter_(limiter),
+        compressor_(std::move(compression_budget)) {}
 
   // Succeeds once `input` has ended and the destination has acknowledged all of it.
   Task<Result<>> run() {
@@ -35,8 +41,11 @@ class ChannelSender {
  private:
   struct Chunk {
     uint64_t end_offset;
+    size_t payload_size;
     // The final pass has none.
     std::optional<flow::Window::Permit> permit;
+    // From Stream::write_by_reference.
+    std::shared_ptr<BufferList> referenced_buffers;
   };
 
   // Appends to unsent_ unless the input has ended. Precondition: the caller holds input_lock_.
@@ -91,12 +100,28 @@ class ChannelSender {
 
   Task<Result<>> send_chunks() {
     while (const std::optional<Buffer> chunk = co_await take_chunk()) {
-      std::optional<flow::Window::Permit> permit = co_await wait_for_turn(chunk->size());
-      const ChunkHeader header{.size = chunk->size(), .is_final_pass = !permit};
+      const Buffer payload = state_.is_final_pass()
+                                 ? compressor_.compress_final_chunk(*chunk, unacknowledged_payload_bytes_,
+                                                                    window_.get_base_delay(),
+                                                                    limiter_.get_bytes_per_second() > 0)
+                                 : compressor_.compress_live_chunk(*chunk);
+      std::optional<flow::Window::Permit> permit = co_await wait_for_turn(chunk->size(), payload.size());
+      const ChunkHeader header{
+          .size = chunk->size(), .payload_size = payload.size(), .is_final_pass = !permit};
       sent_bytes_ += chunk->size();
-      chunks_.push_back({sent_bytes_, std::move(permit)});
-      BufferList output{encode_fields(header), *chunk};
-      CO_RETURN_IF_ERROR(co_await peer_.write_all(std::move(output)));
+      unacknowledged_payload_bytes_ += payload.size();
+      // The acknowledgement may arrive before the write returns.
+      const auto referenced_buffers = std::make_shared<BufferList>();
+      chunks_.push_back({sent_bytes_, payload.size(), std::move(permit), referenced_buffers});
+      BufferList output{encode_fields(header), payload};
+      if (header.is_final_pass) {
+        // Without a window, more buffers are in flight than before, and the pause must not fault them in.
+        CO_RETURN_IF_ERROR(co_await peer_.write_all(std::move(output)));
+      } else {
+        const TimePoint start_time = get_time();
+        CO_ASSIGN_OR_RETURN(*referenced_buffers, co_await peer_.write_by_reference(std::move(output)));
+        compressor_.record_write(get_time() - start_time, payload.size());
+      }
     }
     while (!chunks_.empty()) {
       co_await acknowledged_.wait();
@@ -104,23 +129,31 @@ class ChannelSender {
     co_return {};
   }
 
-  // Every wait ends when the final pass starts. The result is then empty.
-  Task<std::optional<flow::Window::Permit>> wait_for_turn(size_t size) {
+  // Every wait ends when the final pass starts. The result is then empty. The hypervisor's progress counts
+  // `size`, and the link's load payload_size.
+  Task<std::optional<flow::Window::Permit>> wait_for_turn(size_t size, size_t payload_size) {
     while (state_.should_hold_chunk(get_time())) {
       co_await sleep_for(kLinkPollInterval);
     }
     state_.add_pending_bytes(size, get_time());
     window_.set_share(state_.get_channel_share());
-    const TimePoint send_time = limiter_.reserve_bytes(size, get_time());
+    const TimePoint send_time = limiter_.reserve_bytes(payload_size, get_time());
     while (!state_.is_final_pass()) {
-      if (get_time() < send_time) {
+      const TimePoint now = get_time();
+      bool is_link_full = true;
+      if (now < send_time) {
         state_.record_progress(get_time());
       } else if (state_.should_hold_chunk(get_time())) {
         // A final pass has started meanwhile.
-      } else if (auto permit = window_.try_acquire(size)) {
+        is_link_full = false;
+      } else if (auto permit = window_.try_acquire(payload_size)) {
         co_return std::move(permit);
+      } else {
+        // A window without a queue is still opening.
+        is_link_full = window_.get_queueing_delay() >= flow::kTargetDelay / 2;
       }
       co_await acknowledged_.wait_until(get_time() + kLinkPollInterval);
+      compressor_.record_link_wait(is_link_full ? get_time() - now : 0s);
     }
     co_return std::nullopt;
   }
@@ -128,18 +161,23 @@ class ChannelSender {
   // Returns only with an error.
   Task<Result<>> receive_acknowledgements() {
     StreamReader reader(peer_);
-    for (uint64_t acknowledged_bytes = 0;;) {
+    for (uint64_t acknowledged_bytes = 0, write_duration_ns = 0;;) {
       CO_ASSIGN_OR_RETURN(const Buffer message, co_await reader.read_exact(sizeof(Acknowledgement)));
-      Acknowledgement offset;
-      std::memcpy(&offset, message.data(), sizeof(offset));
+      Acknowledgement acknowledgement{};
+      std::memcpy(&acknowledgement, message.data(), sizeof(acknowledgement));
+      const uint64_t offset = acknowledgement.offset;
       if (offset < acknowledged_bytes || offset > sent_bytes_) {
         co_return make_error(
             ErrorCode::kProtocolError,
-            "bad acknowledgement of guest memory: offset={} previous_offset={} sent_bytes={}", offset.value(),
+            "bad acknowledgement of guest memory: offset={} previous_offset={} sent_bytes={}", offset,
             acknowledged_bytes, sent_bytes_);
       }
       state_.acknowledge_bytes(offset - std::exchange(acknowledged_bytes, offset), get_time());
+      const uint64_t previous_duration_ns =
+          std::exchange(write_duration_ns, acknowledgement.write_duration_ns);
+      compressor_.record_hypervisor_wait(Duration(write_duration_ns - previous_duration_ns));
       for (; !chunks_.empty() && chunks_.front().end_offset <= offset; chunks_.pop_front()) {
+        unacknowledged_payload_bytes_ -= chunks_.front().payload_size;
         if (auto& permit = chunks_.front().permit) {
           permit->complete();
         }
@@ -164,6 +202,7 @@ class ChannelSender {
   Stream& peer_;
   MemoryLinkState& state_;
   BandwidthLimiter& limiter_;
+  ChunkCompressor compressor_;
   flow::Window window_;
   Semaphore input_lock_{1};
   // Read and not yet taken by send_chunks.
@@ -172,12 +211,14 @@ class ChannelSender {
   uint64_t sent_bytes_ = 0;
   // Sent and not acknowledged.
   std::deque<Chunk> chunks_;
+  uint64_t unacknowledged_payload_bytes_ = 0;
   Condition acknowledged_;
 };
 
 Task<> send_channel(std::unique_ptr<Stream> input, std::unique_ptr<Stream> peer,
-                    std::shared_ptr<MemoryLinkState> state, std::shared_ptr<BandwidthLimiter> limiter) {
-  ChannelSender sender(*input, *peer, *state, *limiter);
+                    std::shared_ptr<MemoryLinkState> state, std::shared_ptr<BandwidthLimiter> limiter,
+                    std::shared_ptr<CompressionBudget> compression_budget) {
+  ChannelSender sender(*input, *peer, *state, *limiter, std::move(compression_budget));
   if (const Result<> result = co_await sender.run(); !result) {
     state->set_error(result.error());
   }
@@ -264,7 +305,7 @@ Task<> MemorySender::start_channel(std::unique_ptr<Stream> input) {
     co_return state_->set_error(peer.error());
   }
   channels_.push_back(environment_.transfer_runner.start_task(
-      send_channel(std::move(input), std::move(*peer), state_, limiter_)));
+      send_channel(std::move(input), std::move(*peer), state_, limiter_, environment_.compression_budget)));
 }
 
 Task<Result<>> MemorySender::open_connection() {

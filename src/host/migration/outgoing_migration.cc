@@ -31,6 +31,9 @@ constexpr uint64_t kMinOverlappedMemorySize = 512 * kMiB;
 constexpr Duration kConvergenceLeadTime = 500ms;
 constexpr Duration kDeferralPollInterval = 5ms;
 constexpr const char* kLinkWaitReason = "waiting for the memory copies of other VMs";
+// What a channel's socket holds at the stop crosses the link in the pause. On a fast link, that takes 0.2 ms.
+constexpr double kMinFastLinkBytesPerSecond = 1 * kGiB;
+constexpr uint32_t kMaxSlowLinkChannelCount = 5;
 
 }  // namespace
 
@@ -218,7 +221,10 @@ Task<Result<>> OutgoingMigration::prepare_destination() {
   }
   if (attachment_.get_vm() != nullptr) {
     CO_RETURN_IF_ERROR(co_await attachment_.get_vm()->prepare_handoff(*request.mutable_vm()));
-    request.set_memory_channel_count(attachment_.get_vm()->get_memory_channel_count());
+    const bool is_link_fast = attachment_.get_environment().copy_schedulers.outgoing.get_bytes_per_second() >=
+                              kMinFastLinkBytesPerSecond;
+    request.set_memory_channel_count(std::min(attachment_.get_vm()->get_memory_channel_count(),
+                                              is_link_fast ? UINT32_MAX : kMaxSlowLinkChannelCount));
   }
   request.set_is_external(request_.options().is_external());
   request.set_idle_timeout_ns(request_.options().pause_deadline_ns() + request_.options().hold_duration_ns() +
@@ -233,8 +239,9 @@ Task<Result<>> OutgoingMigration::converge_disks_and_memory() {
   const Future<bool> memory_copied;
   if (vm != nullptr) {
     admission_.get_queue_estimator().start_sampling();
-    memory_sender_ = std::make_shared<MemorySender>(get_memory_environment(attachment_.get_environment()),
-                                                    destination_.get_memory_destination(), limiter_);
+    const MemoryEnvironment environment = get_memory_environment(attachment_.get_environment());
+    memory_sender_ = std::make_shared<MemorySender>(
+        environment, destination_.get_memory_destination(environment), limiter_);
     spawn_step(vm->precopy_memory({.memory_link = memory_sender_,
                                    .pause_deadline = Duration(options.pause_deadline_ns()),
                                    .converge_timeout = Duration(options.converge_timeout_ns()),

@@ -81,12 +81,28 @@ Task<Result<uint64_t>> estimate_warm_bytes(HostShard& shard) {
   co_return byte_count;
 }
 
+Task<Result<std::optional<double>>> measure_compression_cpus(HostShard& shard) {
+  const std::shared_ptr<CompressionBudget> budget = shard.groups.get_environment().compression_budget;
+  if (!budget || budget->is_forced()) {
+    co_return std::nullopt;
+  }
+  // Ends the previous sample, which may be hours long.
+  budget->measure_available_cpu_count(get_time());
+  co_await sleep_for(CompressionBudget::kSampleInterval);
+  co_return budget->measure_available_cpu_count(get_time());
+}
+
 Task<Result<rpc::Reply<wire::DrainMeasurement>>> measure_drain(Runtime& runtime, Sharded<HostShard>& shards,
                                                                wire::MeasureDrainRequest request) {
   wire::DrainMeasurement measurement;
+  CO_ASSIGN_OR_RETURN(const auto cpu_count, co_await shards.call(runtime, 0, &measure_compression_cpus));
+  if (cpu_count) {
+    measurement.set_compression_cpu_count(*cpu_count);
+  }
   if (!request.destination_host().empty()) {
     const auto measure_link = [request](HostShard& shard) {
-      return migration::measure_link(migration::get_memory_environment(shard.groups.get_environment()),
+      const attachment::Environment& environment = shard.groups.get_environment();
+      return migration::measure_link(environment.runtime, migration::get_memory_environment(environment),
                                      request);
     };
     measurement.set_link_bytes_per_second((co_await shards.call(runtime, 0, measure_link)).value_or(0));

@@ -227,7 +227,11 @@ void register_handoff_requests(rpc::Server& server, GroupTable& table,
   server.register_handler(wire::kCheckNetwork, std::bind_front(check_network, std::ref(table)));
   server.register_handler(
       wire::kMeasureLink,
-      [](Call<wire::Empty> /*call*/) -> Task<Result<Reply<wire::Empty>>> { co_return Reply<wire::Empty>{}; });
+      [&table](Call<wire::Empty> /*call*/) -> Task<Result<Reply<wire::MeasureLinkResponse>>> {
+        Reply<wire::MeasureLinkResponse> reply;
+        reply.message.set_migration_address(table.get_environment().migration_address);
+        co_return reply;
+      });
   server.register_handler(wire::kAdmitHandoff, std::bind_front(admit_handoff, std::ref(table)));
   server.register_handler(wire::kReserveSwitchover, std::bind_front(reserve_switchover, std::ref(table)));
   server.register_handler(wire::kScheduleCopy, std::bind_front(schedule_copy, std::ref(table)));

@@ -25,7 +25,7 @@ inline constexpr rpc::Method<HandoffId, ReadMemoryStreamResponse> kReadMemoryStr
 inline constexpr rpc::Method<HandoffId, RevokeCommitResponse> kRevokeCommit{
     308, "RevokeCommit", {Role::kHost}};
 // The destination discards the request's payload.
-inline constexpr rpc::Method<Empty, Empty> kMeasureLink{309, "MeasureLink", {Role::kHost}};
+inline constexpr rpc::Method<Empty, MeasureLinkResponse> kMeasureLink{309, "MeasureLink", {Role::kHost}};
 inline constexpr rpc::Method<HandoffId, CheckNetworkResponse> kCheckNetwork{
     570, "CheckNetwork", {Role::kHost}};
 inline constexpr rpc::Method<HandoffId, Empty> kAdmitHandoff{311, "AdmitHandoff", {Role::kHost}};

@@ -29,7 +29,8 @@ def test_a_dry_run_and_a_drain_send_memory_over_an_emulated_link(make_cluster, l
 
 
 def test_a_limited_drain_shows_the_progress_of_its_memory_copy(make_cluster, tmp_path):
-    cluster = start_qemu_cluster(make_cluster())
+    # The limit counts compressed bytes, and the progress uncompressed ones.
+    cluster = start_qemu_cluster(make_cluster(), "--host-option", "memory-compression=off")
     guest = QemuGuest(cluster)
     arguments = ["host", "drain", "host-0", "--bandwidth", LIMIT_BYTES_PER_SECOND, "--pause-deadline", "10s"]
     plan = cluster.run_json(*arguments, "--dry-run")

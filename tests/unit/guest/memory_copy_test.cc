@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "base/memory/compression.h"
+#include "host/hypervisor/workload/workload_spec.h"
 #include "tests/support/require_success.h"
 #include "tests/support/simulator/assertions.h"
 #include "tests/support/simulator/simulation.h"
@@ -10,6 +12,19 @@ namespace handoff::guest {
 namespace {
 
 using test::require_success;
+
+TEST(MemoryCopyTest, OnlyCompressibleRamShrinks) {
+  wire::WorkloadSpec spec;
+  const auto compress_run = [&spec] {
+    const Buffer run = GuestMemory(spec).get_contents(7, 3, 2, 1);
+    const Buffer output = Buffer::allocate(run.size());
+    return static_cast<double>(compress_block(run.as_span(), output.as_span()).value_or(run.size())) /
+           run.size();
+  };
+  EXPECT_EQ(compress_run(), 1);
+  spec.set_compressible_memory(true);
+  EXPECT_NEAR(compress_run(), workload::kCompressedMemoryFraction, 0.02);
+}
 
 TEST(MemoryCopyTest, ReceiverAcceptsOnlyTheRamOfTheFinalPass) {
   constexpr uint64_t kBootId = 7;

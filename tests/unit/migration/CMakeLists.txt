@@ -1,1 +1,1 @@
-handoff_add_test(migration_test handoff_migration)
+handoff_add_test(migration_test handoff_migration handoff_simulator)

@@ -63,11 +63,12 @@ class TlsRecordsTest : public testing::TestWithParam<TlsSide> {
   }
 
   // Supplies at most input_size bytes at a time, and reads at most output_size.
-  Result<std::string> decode_all(Buffer records, size_t input_size = SIZE_MAX, size_t output_size = kMiB) {
+  Result<std::string> decode_all(Buffer records, size_t input_size = SIZE_MAX, size_t output_size = kMiB,
+                                 CipherOutput mode = CipherOutput::kCopied) {
     std::string plaintext;
     const Buffer output = Buffer::allocate(output_size);
     while (true) {
-      ASSIGN_OR_RETURN(const size_t size, decoder_->decode_records(output.as_span()));
+      ASSIGN_OR_RETURN(const size_t size, decoder_->decode_records(output.as_span(), mode));
       plaintext += output.as_string_view().substr(0, size);
       if (size == 0 && records.empty()) {
         return plaintext;
@@ -99,6 +100,9 @@ TEST_P(TlsRecordsTest, OpenSslDecryptsFragmentsOfEverySize) {
     }
     ASSERT_TRUE(decrypt_with_peer(encoder_->encode_records(fragments)) == expected.as_string_view())
         << "max_size=" << max_size;
+    ASSERT_TRUE(decrypt_with_peer(encoder_->encode_records(
+                    fragments, false, Buffer::allocate, CipherOutput::kDirect)) == expected.as_string_view())
+        << "max_size=" << max_size;
   }
 }
 
@@ -121,13 +125,26 @@ TEST_P(TlsRecordsTest, DecodesPaddedRecordsAndKeyUpdatesWithAnyBufferSizes) {
     ASSERT_EQ(SSL_set_block_padding(peer_.get(), padding_size), 1);
     for (const size_t input_size : {size_t{1}, size_t{4099}, SIZE_MAX}) {
       for (const size_t output_size : {size_t{1}, 16 * kKiB, 16 * kKiB + 1, kMiB}) {
-        ASSERT_EQ(SSL_key_update(peer_.get(), SSL_KEY_UPDATE_NOT_REQUESTED), 1);
-        ASSERT_TRUE(require_success(decode_all(encrypt_with_peer(expected), input_size, output_size)) ==
-                    expected)
-            << "input_size=" << input_size << " output_size=" << output_size;
+        for (const CipherOutput mode : {CipherOutput::kCopied, CipherOutput::kDirect}) {
+          ASSERT_EQ(SSL_key_update(peer_.get(), SSL_KEY_UPDATE_NOT_REQUESTED), 1);
+          ASSERT_TRUE(require_success(
+                          decode_all(encrypt_with_peer(expected), input_size, output_size, mode)) == expected)
+              << "input_size=" << input_size << " output_size=" << output_size;
+        }
       }
     }
   }
+}
+
+TEST_P(TlsRecordsTest, LeavesNoUnauthenticatedByteInADirectOutput) {
+  const Buffer record = encrypt_with_peer("content");
+  record.as_span().back() ^= std::byte{1};
+  const Buffer output = Buffer::allocate_zeroed(kKiB);
+  ASSERT_EQ(require_success(decoder_->decode_records(output.as_span())), 0);
+  std::ranges::copy(record.as_span(), decoder_->prepare_input().data());
+  decoder_->commit_input(record.size());
+  EXPECT_FALSE(decoder_->decode_records(output.as_span(), CipherOutput::kDirect));
+  EXPECT_TRUE(output.as_string_view() == std::string(kKiB, '\0'));
 }
 
 TEST_P(TlsRecordsTest, RejectsAChangeOfAnyBit) {

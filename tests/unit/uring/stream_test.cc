@@ -1,3 +1,6 @@
+#include <csignal>
+#include <deque>
+
 #include "base/uring/event_loop.h"
 #include "tests/support/test_authority.h"
 #include "tests/unit/uring/shard_fixture.h"
@@ -50,6 +53,70 @@ TEST_P(UringStreamTest, TransfersFragmentedDataInBothDirectionsAtOnce) {
     }
     EXPECT_OK(co_await pair.client->write_all({}));
   });
+}
+
+// Sends block_count blocks of one repeated byte each from the stream's own buffers, and keeps the buffers
+// that it must. Returns the number of writes that were passed by reference.
+Task<Result<size_t>> send_blocks(Stream& stream, size_t block_count, size_t block_size, bool is_unix,
+                                 const size_t& read_count) {
+  std::deque<std::pair<size_t, BufferList>> referenced_blocks;
+  size_t referenced_count = 0;
+  for (size_t index = 0; index < block_count; ++index) {
+    std::erase_if(referenced_blocks, [&](const auto& entry) { return entry.first < read_count; });
+    BufferList block(1, stream.allocate_send_buffer(block_size));
+    std::ranges::fill(block.front().as_span(), static_cast<std::byte>(index));
+    CO_ASSIGN_OR_RETURN(BufferList referenced, co_await stream.write_by_reference(std::move(block)));
+    referenced_count += referenced.empty() ? 0 : 1;
+    // A Unix socket must protect its buffers by itself.
+    referenced_blocks.emplace_back(index, is_unix ? BufferList() : std::move(referenced));
+  }
+  co_return referenced_count;
+}
+
+TEST_P(UringStreamTest, SendBuffersKeepTheirContentsUntilTheyAreRead) {
+  constexpr size_t kBlockCount = 500;
+  constexpr size_t kBlockSize = 70'000;
+  run_with_pair([is_unix = GetParam() == "unix"](StreamPair pair) -> Task<> {
+    size_t read_count = 0;
+    const Future<Result<size_t>> referenced_count;
+    TaskScope scope;
+    scope.spawn([&]() -> Task<> {
+      referenced_count.set_value(
+          co_await send_blocks(*pair.client, kBlockCount, kBlockSize, is_unix, read_count));
+      // The last blocks are still in the socket.
+      pair.client.reset();
+    });
+    for (const Buffer block = Buffer::allocate(kBlockSize); read_count < kBlockCount; ++read_count) {
+      // The sender fills the socket.
+      co_await sleep_for(100us);
+      for (size_t offset = 0; offset < kBlockSize;) {
+        CO_ASSERT_OK_AND_ASSIGN(const size_t size, co_await pair.server->read_for_relay(
+                                                       block.slice(offset, kBlockSize - offset)));
+        offset += size;
+      }
+      CO_ASSERT_TRUE(block.as_string_view() == std::string(kBlockSize, static_cast<char>(read_count)));
+    }
+    CO_ASSERT_OK_AND_ASSIGN(const size_t count, co_await referenced_count.wait());
+    EXPECT_GT(count, 0);
+  });
+}
+
+TEST_P(UringStreamTest, AWriteByReferenceFailsWhenThePeerCloses) {
+  // As in every daemon.
+  const auto previous_handler = std::signal(SIGPIPE, SIG_IGN);
+  run_with_pair([](StreamPair pair) -> Task<> {
+    constexpr size_t kBlockSize = 256 * kKiB;
+    const size_t read_count = 0;
+    TaskScope scope;
+    scope.spawn([&]() -> Task<> {
+      CO_ASSERT_OK(co_await fill_buffer(*pair.server, Buffer::allocate(70 * kBlockSize)));
+      co_await sleep_for(10ms);
+      pair.server.reset();
+    });
+    EXPECT_ERROR(co_await send_blocks(*pair.client, SIZE_MAX, kBlockSize, false, read_count),
+                 ErrorCode::kUnavailable);
+  });
+  std::signal(SIGPIPE, previous_handler);
 }
 
 // With TLS, the write count exceeds the number of records per key.

@@ -17,8 +17,8 @@ namespace {
 constexpr Duration kListenTimeout = 1s;
 // The first version with the parameter zero-page-detection.
 constexpr uint64_t kMultifdMajorVersion = 9;
-// A channel has a thread in QEMU and one in handoff-host. Its buffers lengthen the final pass.
-constexpr uint64_t kMaxChannelCount = 4;
+// A channel has a thread in QEMU and one in handoff-host. Only a fast link gets all of them.
+constexpr uint64_t kMaxChannelCount = 8;
 // Block migration, which QEMU had until 9.0, drains all disks with the global lock held after any migration.
 constexpr std::pair<uint64_t, uint64_t> kFirstVersionWithoutDrainingCleanup{9, 1};
 

@@ -153,6 +153,7 @@ class WorkloadVm final : public VirtualMachine {
         spec_.has_rewrite_memory_bytes() ? spec_.rewrite_memory_bytes() : spec_.populated_memory_bytes();
     // A page counts once in 100 ms.
     usage.set_dirty_bytes_per_second(std::min(spec_.memory_dirty_rate(), 10 * rewritten_bytes));
+    usage.set_compressed_fraction(spec_.compressible_memory() ? kCompressedMemoryFraction : 1);
     return usage;
   }
 

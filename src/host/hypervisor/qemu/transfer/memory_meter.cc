@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <fstream>
 
+#include "base/common/log.h"
 #include "base/common/sizes.h"
 #include "host/hypervisor/memory/memory_convergence.h"
+#include "host/hypervisor/qemu/transfer/huge_pages.h"
 #include "host/hypervisor/qemu/transfer/memory_sample.h"
 
 namespace handoff::qemu {
@@ -20,7 +22,7 @@ constexpr uint64_t kMinSampleDensity = 128;
 constexpr uint64_t kMaxSampleDensity = 16384;
 
 // The process's anonymous resident memory, which includes QEMU's own and pages of zeros.
-Result<uint64_t> read_resident_bytes(pid_t pid) {
+Result<MemoryContents> read_resident_contents(pid_t pid) {
   const std::string path = fmt::format("/proc/{}/statm", pid);
   uint64_t mapped_page_count = 0;
   uint64_t resident_page_count = 0;
@@ -28,7 +30,7 @@ Result<uint64_t> read_resident_bytes(pid_t pid) {
   if (!(std::ifstream(path) >> mapped_page_count >> resident_page_count >> file_page_count)) {
     return make_error(ErrorCode::kIoError, "cannot read {}", path);
   }
-  return (resident_page_count - file_page_count) * sysconf(_SC_PAGESIZE);
+  return MemoryContents{(resident_page_count - file_page_count) * sysconf(_SC_PAGESIZE)};
 }
 
 }  // namespace
@@ -41,7 +43,7 @@ MemoryMeter::MemoryMeter(Runtime& runtime, QmpClient& monitor, pid_t pid, uint64
 Task<> MemoryMeter::measure_periodically(Duration interval) {
   while (true) {
     const TimePoint start_time = get_time();
-    usage_.set_populated_bytes((co_await measure_populated_bytes()).value_or(usage_.populated_bytes()));
+    co_await measure_contents();
     if (const Result<uint64_t> rate = co_await measure_dirty_rate()) {
       usage_.set_dirty_bytes_per_second(*rate);
     }
@@ -49,18 +51,28 @@ Task<> MemoryMeter::measure_periodically(Duration interval) {
   }
 }
 
-Task<Result<uint64_t>> MemoryMeter::measure_populated_bytes() {
-  const auto result = std::make_shared<Result<uint64_t>>();
+Task<> MemoryMeter::measure_contents() {
+  const auto contents = std::make_shared<Result<MemoryContents>>();
+  const auto huge_pages = std::make_shared<Result<>>();
   co_await runtime_.run_blocking(
-      [result, pid = pid_, total_bytes = total_bytes_, seed = runtime_.generate_random()] {
+      [contents, huge_pages, pid = pid_, total_bytes = total_bytes_, seed = runtime_.generate_random()] {
         // The sample fails if QEMU runs as another user, as under libvirt.
-        *result = sample_populated_bytes(pid, total_bytes, seed);
-        if (!*result) {
-          *result = read_resident_bytes(pid);
+        *contents = sample_memory_contents(pid, total_bytes, seed);
+        if (!*contents) {
+          *contents = read_resident_contents(pid);
         }
+        *huge_pages = check_huge_pages(read_huge_page_settings(pid));
       });
-  CO_RETURN_IF_ERROR(*result);
-  co_return std::min(**result, total_bytes_);
+  if (!*contents) {
+    co_return;
+  }
+  usage_.set_populated_bytes(std::min((*contents)->populated_bytes, total_bytes_));
+  usage_.set_compressed_fraction((*contents)->compressed_fraction);
+  if (!*huge_pages && !usage_.lacks_huge_pages()) {
+    log_warning("guest RAM has no huge pages, which doubles the CPU time of its migration: pid={} cause={:?}",
+                pid_, huge_pages->error().message);
+  }
+  usage_.set_lacks_huge_pages(!*huge_pages);
 }
 
 Task<Result<uint64_t>> MemoryMeter::measure_dirty_rate() {

@@ -17,7 +17,7 @@ class MemoryMeter {
   uint64_t get_total_bytes() const { return total_bytes_; }
 
  private:
-  Task<Result<uint64_t>> measure_populated_bytes();
+  Task<> measure_contents();
   Task<Result<uint64_t>> measure_dirty_rate();
 
   Runtime& runtime_;

@@ -11,12 +11,15 @@
 #include <vector>
 
 #include "base/common/sizes.h"
+#include "base/memory/compression.h"
 #include "base/uring/descriptor.h"
 
 namespace handoff::qemu {
 namespace {
 
 constexpr uint64_t kSampleCount = 1024;
+// Of the populated pages in the sample, every this many is compressed, which takes at most about 2 ms.
+constexpr uint64_t kCompressionStride = 4;
 // QEMU rounds the size of RAM up, and some machines have padding.
 constexpr uint64_t kMaxExcessSize = 64 * kKiB;
 // Bits of an entry of /proc/PID/pagemap.
@@ -43,9 +46,18 @@ Result<uint64_t> find_mapping_address(pid_t pid, uint64_t size) {
   return addresses.front();
 }
 
+double compute_compressed_fraction(std::span<const std::byte> pages) {
+  if (pages.empty()) {
+    return 0;
+  }
+  std::vector<std::byte> output(pages.size());
+  return static_cast<double>(compress_block(pages, output).value_or(pages.size())) /
+         static_cast<double>(pages.size());
+}
+
 }  // namespace
 
-Result<uint64_t> sample_populated_bytes(pid_t pid, uint64_t total_bytes, uint64_t seed) {
+Result<MemoryContents> sample_memory_contents(pid_t pid, uint64_t total_bytes, uint64_t seed) {
   ASSIGN_OR_RETURN(const uint64_t address, find_mapping_address(pid, total_bytes));
   const uring::Descriptor page_map(
       ::open(fmt::format("/proc/{}/pagemap", pid).c_str(), O_RDONLY | O_CLOEXEC));
@@ -53,6 +65,7 @@ Result<uint64_t> sample_populated_bytes(pid_t pid, uint64_t total_bytes, uint64_
   const uint64_t part_size = total_bytes / kSampleCount;
   std::mt19937_64 random(seed);
   uint64_t populated_count = 0;
+  std::vector<char> pages_to_compress;
   for (uint64_t index = 0; index < kSampleCount; ++index) {
     const uint64_t page_index = (address + (index * part_size) + (random() % part_size)) / page.size();
     uint64_t entry = 0;
@@ -65,9 +78,13 @@ Result<uint64_t> sample_populated_bytes(pid_t pid, uint64_t total_bytes, uint64_
       return make_error(ErrorCode::kIoError, "cannot read the guest's RAM: pid={} errno={}", pid, errno);
     }
     const bool has_data = (entry & kPresentBit) != 0 && std::ranges::any_of(page, std::identity());
+    if (has_data && populated_count % kCompressionStride == 0) {
+      pages_to_compress.insert(pages_to_compress.end(), page.begin(), page.end());
+    }
     populated_count += has_data || (entry & kSwappedBit) != 0 ? 1 : 0;
   }
-  return populated_count * part_size;
+  return MemoryContents{populated_count * part_size,
+                        compute_compressed_fraction(std::as_bytes(std::span(pages_to_compress)))};
 }
 
 }  // namespace handoff::qemu

@@ -6,9 +6,16 @@
 
 namespace handoff::qemu {
 
-// Estimates how much of a process's only writable mapping of about total_bytes is in pages that are not zero.
+struct MemoryContents {
+  // In pages that are not zero.
+  uint64_t populated_bytes = 0;
+  // As in wire::MemoryUsage.
+  double compressed_fraction = 0;
+};
+
+// Estimates the contents of a process's only writable mapping of about total_bytes.
 // It reads one random page of each of 1,024 equal parts, and makes none resident. It blocks for some
 // milliseconds, and needs the permission to trace the process.
-Result<uint64_t> sample_populated_bytes(pid_t pid, uint64_t total_bytes, uint64_t seed);
+Result<MemoryContents> sample_memory_contents(pid_t pid, uint64_t total_bytes, uint64_t seed);
 
 }  // namespace handoff::qemu
