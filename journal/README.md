@@ -58,6 +58,8 @@ Add each new entry to this index. The grouping is model-labelled.
 ### QEMU and libvirt
 
 - [Carrying guest RAM](decisions/qemu-memory-stream.md)
+- [Copies in the relay of guest RAM](decisions/relay-copies.md)
+- [Compressing guest RAM](decisions/memory-compression.md)
 - [Keeping the guarantees of one relayed stream with several channels](decisions/multifd-guarantees.md)
 - [Freezes and convergence under emulation](decisions/qemu-freezes.md)
 - [The lifetime of a QEMU process](decisions/qemu-process-lifetime.md)

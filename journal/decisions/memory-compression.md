@@ -1,0 +1,46 @@
+# Compressing guest RAM
+
+**Problem.** Three cores fill 25 Gbit/s, so only sending less shortens such a drain. LZ4 shrinks the RAM of Debian guests to 38 to 46%, but takes 2.3 s/GiB, several times the rest of the relay.
+On a fast link, or on busy CPUs, it would slow the copy and the guests. [The manual](../../docs/performance.md#compressible-ram-on-a-slow-link) has the current figures.
+
+## When to compress
+
+| Option | Assessment |
+|---|---|
+| Always | It is `--memory-compression always`. A channel then carries at most about 0.5 GiB/s. |
+| Below a configured link speed | Not built. The speed is often unknown, and the link may be shared. |
+| When the window is full for this chunk | Not built. Acknowledgements arrive in groups, so every second chunk would find space, and cost the link 2.3 times as much. |
+| A credit of time: each wait for the link earns 8 times its duration, and compression spends it | Chosen. With enough CPUs every chunk is compressed. With too few, the waits vanish, and uncompressed chunks fill the link until they return. |
+
+A window also fills behind a slow destination. Each acknowledgement therefore has the time that the destination has waited for its hypervisor, which cancels twice as much of the source's wait.
+The first version bounded the credit after each event. In the simulation, a hypervisor that read in bursts then got 8% of its chunks compressed. The bound now applies once for each chunk, and allows a larger debt.
+
+Idle CPU time comes from `/proc/stat`, every 100 ms. The budget is that time plus what compression used, less half a CPU. A plain threshold would oscillate, because compression removes the idle time that permits it.
+
+## Measurements
+
+Stand-ins with 2 GiB of RAM in total that shrinks to 43%, on an idle EPYC virtual machine with 32 cores; three drains each. At 5 Gbit/s the uncompressed floor is 3.44 s.
+
+| Link | Mode | Drain, s |
+|---|---|---|
+| 5 Gbit/s in the daemon's emulation | `always` | 1.74-1.85 |
+| The same | `auto`, counting only waits for the window | 3.03-3.51 |
+| 5 Gbit/s in the kernel's `tbf` on loopback | The same | 1.87-1.96 |
+| Unlimited | The same | 0.54-0.58 |
+| Unlimited | `off` | 0.58-0.60 |
+
+**Wrong guess:** that a full link always shows as a full window. The emulated link blocks the write instead, as a small socket buffer would, so `auto` hardly compressed, and a drain of Debian guests took 1.1 times
+its floor. The part of a write's duration beyond 1 ns for each byte now counts as a wait too.
+
+On a machine with a load average of 44, `auto` compressed next to nothing, as intended, but the dry run had estimated 1.5 s for a drain of 3.5 s. It now measures the idle CPUs.
+
+## The final pass
+
+Never compressing it looks safe, and is not: QEMU sizes the pass by the rate of the compressed passes, so it would take up to 2.3 times its limit. Always compressing it would leave a fast link idle in the pause.
+A final chunk is therefore compressed only if the channel's unacknowledged bytes would occupy the whole link for the round trip and the compression. The link's rate is the configured one or the highest measured.
+A rate that is too low corrects itself, because acknowledgements then empty the queue.
+
+## Contents for benchmarks
+
+Random RAM hides the gain, and zeros would exaggerate it, because LZ4 passes over them many times faster. The Debian guests fill their RAM with a sample of their own `/usr` and database. A stand-in's RAM
+alternates 1 to 8 random bytes with a repetition of 6 to 27 recent ones, which gives 43% at 2.3 s/GiB on the Xeon; dumps of real guests took 1.7 to 2.8.
