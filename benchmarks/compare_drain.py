@@ -68,7 +68,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--contents", choices=RAM_CONTENTS, default="random",
                         help="of that RAM: random bytes, or the guest's own files (default: random)")
     parser.add_argument("--link-mbit", type=int, default=0,
-                        help="emulated link of each handoff host, and limit of QEMU's own migrations together")
+                        help="emulated link of each handoff host, and the sum of QEMU's own limits")
     parser.add_argument("--channels", type=int, default=4, help="of QEMU's own migration (default: 4)")
     parser.add_argument("--baseline-seconds", type=float, default=4, help="load before a drain (default: 4)")
     parser.add_argument("--storm-mib", type=int, default=40,

@@ -54,7 +54,7 @@ class Handoff(System):
         self.hosts.reverse()
 
     def get_floor_seconds(self) -> float | None:
-        return float(self.last_drain["drain_floor_seconds"]) if self.environment.link_bytes_per_second else None
+        return float(self.last_drain["drain_floor_seconds"]) or None
 
     def finish_drain(self) -> None:
         self.run_cli("host", "uncordon", self.hosts[1])

@@ -102,7 +102,8 @@ class HandoffGuest:
         source, self._monitor = self._monitor, self._connect_to_new_qemu()
         times = EventTimes(source.wait_for_event("MIGRATION", "setup"), source.wait_for_event("STOP"),
                            self._monitor.wait_for_event("RESUME"))
-        seconds = {name: read_cpu_seconds(pid) - initial_seconds[name] for name, pid in self._host_pids.items()}
+        seconds = {name: read_cpu_seconds(pid) - initial_seconds[name]
+                   for name, pid in self._host_pids.items()}
         while (migration := self._run_command("migration", "show", migration["id"]))["outcome"] == "pending":
             time.sleep(0.01)
         for side, values in self.cpu_seconds_per_gib.items():

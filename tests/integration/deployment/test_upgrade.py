@@ -158,7 +158,7 @@ def test_guests_run_and_migrate_throughout_an_upgrade(make_cluster, tmp_path, qe
     """The previous release boots a guest with one vCPU with device set 2, and others with device set 1."""
     cluster = select_previous_release(make_cluster())
     program = write_qemu_program(tmp_path / "qemu", qemu_version)
-    start_qemu_cluster(cluster, "--controllers", 2, program=program, accelerator="tcg")
+    start_qemu_cluster(cluster, "--controllers", 2, program=program, accelerator="tcg", compression=None)
     guest = QemuGuest(cluster, options=("--memory", "512M", "--vcpus", vcpu_count), rewrite_memory_mib=4)
     boot_identity = guest.find_process("host-0").read_identity()
     with run_verified_load(cluster, ["host-0", "host-1"]) as names:

@@ -20,7 +20,7 @@ def read_controller_metrics(cluster):
 
 @pytest.mark.parametrize("link_option", ["link-bandwidth=200MiB/s", "link-delay=1ms"])
 def test_a_dry_run_and_a_drain_send_memory_over_an_emulated_link(make_cluster, link_option):
-    cluster = start_qemu_cluster(make_cluster(), "--host-option", link_option)
+    cluster = start_qemu_cluster(make_cluster(), "--host-option", link_option, compression="auto")
     guest = QemuGuest(cluster)
     assert cluster.run_json("host", "drain", "host-0", "--dry-run")["is_feasible"]
     drain = cluster.run_json("host", "drain", "host-0", "--pause-deadline", "30s")
@@ -29,8 +29,7 @@ def test_a_dry_run_and_a_drain_send_memory_over_an_emulated_link(make_cluster, l
 
 
 def test_a_limited_drain_shows_the_progress_of_its_memory_copy(make_cluster, tmp_path):
-    # The limit counts compressed bytes, and the progress uncompressed ones.
-    cluster = start_qemu_cluster(make_cluster(), "--host-option", "memory-compression=off")
+    cluster = start_qemu_cluster(make_cluster())
     guest = QemuGuest(cluster)
     arguments = ["host", "drain", "host-0", "--bandwidth", LIMIT_BYTES_PER_SECOND, "--pause-deadline", "10s"]
     plan = cluster.run_json(*arguments, "--dry-run")

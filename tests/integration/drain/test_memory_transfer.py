@@ -9,7 +9,7 @@ import pytest
 
 from harness.polling import wait_until
 from harness.programs import get_program_path, run_program
-from harness.qemu import LONG_PAUSE_DEADLINE, OBSERVED_QEMU, QemuGuest, start_qemu_cluster
+from harness.qemu import LONG_PAUSE_DEADLINE, QemuGuest, start_qemu_cluster, write_qemu_program
 
 MIB = 1 << 20
 PR_SET_THP_DISABLE = 41
@@ -95,11 +95,11 @@ def test_a_guest_without_huge_pages_gets_a_warning_and_moves_compressed(make_clu
     program.write_text(f"""#!/usr/bin/python3
 import ctypes, os, sys
 ctypes.CDLL(None).prctl({PR_SET_THP_DISABLE}, *map(ctypes.c_ulong, (1, 0, 0, 0)))
-os.execv("{OBSERVED_QEMU}", sys.argv)
+os.execv("{write_qemu_program(tmp_path / 'qemu10', 10)}", sys.argv)
 """)
     program.chmod(0o755)
-    cluster = start_qemu_cluster(make_cluster(), "--host-option", "memory-compression=always", program=program)
-    guest = QemuGuest(cluster)
+    cluster = start_qemu_cluster(make_cluster(), program=program, compression="always")
+    guest = QemuGuest(cluster, options=("--memory", "512M"), rewrite_memory_mib=4)
     wait_until(lambda: "vm linux has no huge pages"
                in str(cluster.run_json("host", "drain", "host-0", "--dry-run")["warnings"]),
                "the dry run warns")

@@ -34,7 +34,8 @@ def forward_monitor(listener, process, seen_commands):
 
 
 def test_a_power_button_that_waits_in_a_migrating_qemu_is_no_failure(make_cluster):
-    cluster = make_cluster().start("--hosts", 2, "--host-option", f"qemu-program={OBSERVED_QEMU}")
+    cluster = make_cluster().start("--hosts", 2, "--host-option", f"qemu-program={OBSERVED_QEMU}",
+                                   "--host-option", "memory-compression=off")
     boot_sector(cluster, TICKING_BOOT_SECTOR)
     [process] = list_qemu_processes(cluster)
     monitor = process.connect_monitor()

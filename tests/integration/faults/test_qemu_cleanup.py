@@ -31,7 +31,8 @@ def wait_for_reads(monitor):
 
 def test_a_refusal_in_an_outage_leaves_a_reading_guest_running(make_cluster, tmp_path):
     cluster = make_cluster()
-    cluster.start("--hosts", 2, "--host-option", f"qemu-program={write_qemu_program(tmp_path / 'qemu')}")
+    cluster.start("--hosts", 2, "--host-option", f"qemu-program={write_qemu_program(tmp_path / 'qemu')}",
+                  "--host-option", "memory-compression=off")
     boot_sector(cluster, READING_BOOT_SECTOR)
     (process,) = list_qemu_processes(cluster)
     monitor = process.connect_monitor()

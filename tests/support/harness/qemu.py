@@ -42,12 +42,15 @@ def write_qemu_program(path, version=7, arguments=""):
     return path
 
 
-def start_qemu_cluster(cluster, *arguments, program=OBSERVED_QEMU, accelerator=None, **run_options):
+def start_qemu_cluster(cluster, *arguments, program=OBSERVED_QEMU, accelerator=None, compression="off",
+                       **run_options):
     """Starts 2 hosts, and imports the guest's disk as the image "base". A test of the emulator's own
-    behavior passes the accelerator "tcg"."""
+    behavior passes the accelerator "tcg". Tests prolong a copy with --bandwidth, and the default of
+    --memory-compression would make its duration depend on the machine's load."""
     cluster.start("--hosts", 2, "--host-option", f"qemu-program={program}",
-                  "--host-option", f"qemu-accelerator={accelerator or get_accelerator()}", *arguments,
-                  **run_options)
+                  "--host-option", f"qemu-accelerator={accelerator or get_accelerator()}",
+                  *(["--host-option", f"memory-compression={compression}"] if compression else []),
+                  *arguments, **run_options)
     cluster.run_json("image", "import", "base", get_guest_directory() / "root.img")
     return cluster
 
