@@ -77,6 +77,8 @@ struct FaultKind {
   bool may_restart_vms = false;
   // No other fault may overlap it.
   bool is_exclusive = false;
+  // See FleetConfig::has_launchers.
+  bool needs_launchers = false;
 };
 
 // Adds a damage of the only server whose data may be damaged now.

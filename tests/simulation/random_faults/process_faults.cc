@@ -94,6 +94,45 @@ Task<> restart_daemons(FaultContext& context) {
   }
 }
 
+// At a store to the cache region, or between two iterations if the daemon makes too few stores.
+Task<> crash_at_random_step(FaultContext& context, SimulatedHost& host) {
+  host.get_launcher().crash_after_steps(context.random.generate_below(40));
+  co_await sleep_for(context.random.generate_duration(context.random.generate_bool(0.5) ? 1ms : 20ms));
+  host.get_launcher().crash_after_steps(0);
+  host.get_launcher().crash_daemon();
+}
+
+SimulatedHost& select_launched_host(FaultContext& context) {
+  return *std::ranges::find(context.fleet.hosts, context.select_host().get_name(), &SimulatedHost::get_name);
+}
+
+// It has no exposure: the crashes must neither reboot a guest nor lose an acknowledged write.
+Task<> crash_daemon(FaultContext& context) {
+  SimulatedHost& host = select_launched_host(context);
+  do {
+    co_await crash_at_random_step(context, host);
+    log_info("daemon crashed: time={:.6f} host={}", to_seconds(context.random.get_elapsed_time()), host.get_name());
+    co_await sleep_for(context.random.generate_duration(50ms));
+    if (host.has_daemon_crashed() && host.get_node().has_power()) {
+      host.get_node().restart();
+    }
+  } while (context.random.generate_bool(0.3));
+}
+
+Task<> crash_daemon_and_delay_restart(FaultContext& context) {
+  SimulatedHost& host = select_launched_host(context);
+  const auto exposure = context.exposure.expose_nodes({&host.get_node()});
+  co_await crash_at_random_step(context, host);
+  co_await context.restart_later(host.get_node(), "daemon crash");
+}
+
+Task<> reload_daemon(FaultContext& context) {
+  SimulatedHost& host = select_launched_host(context);
+  log_info("reload requested: host={}", host.get_name());
+  co_await host.request_reload().wait();
+  co_await context.restart_later(host.get_node(), "reload");
+}
+
 Task<> crash_guest(FaultContext& context) {
   if (const VmOracle& vm = context.select_vm(); !vm.guests.empty()) {
     Guest& guest = *context.select_element(vm.guests);
@@ -142,6 +181,9 @@ std::vector<FaultKind> list_process_faults() {
       {.name = "host_freeze", .inject = freeze_process<Role::kHost>, .may_restart_vms = true},
       {.name = "host_graceful_restart", .inject = restart_host_gracefully},
       {.name = "daemon_restarts", .inject = restart_daemons},
+      {.name = "daemon_crash", .inject = crash_daemon, .needs_launchers = true},
+      {.name = "daemon_outage", .inject = crash_daemon_and_delay_restart, .may_restart_vms = true, .needs_launchers = true},
+      {.name = "daemon_reload", .inject = reload_daemon, .needs_launchers = true},
       {.name = "storage_kill", .inject = kill_process<Role::kStorage>},
       {.name = "storage_power_loss", .inject = cut_power<Role::kStorage>},
       {.name = "storage_freeze", .inject = freeze_process<Role::kStorage>},

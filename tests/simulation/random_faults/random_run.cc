@@ -14,9 +14,15 @@ namespace {
 constexpr double kShareOfFaultsInHandoff = 0.6;
 constexpr uint64_t kStepsPerHandoff = 6;
 
+FleetConfig get_fleet_config(const RunConfig& config) {
+  FleetConfig fleet = config.fleet;
+  fleet.has_launchers = std::ranges::any_of(config.fault_kinds, &FaultKind::needs_launchers);
+  return fleet;
+}
+
 class RandomRun {
  public:
-  explicit RandomRun(const RunConfig& config) : config_(config), fleet_(config.fleet) {}
+  explicit RandomRun(const RunConfig& config) : config_(config), fleet_(get_fleet_config(config)) {}
 
   RunReport run() {
     fleet_.simulation.get_topology().set_default_link_options(config_.link);

@@ -62,12 +62,21 @@ Fleet::Fleet(const FleetConfig& config)
   while (hosts.size() < config.host_count) {
     add_host(config);
   }
+  if (config.has_launchers) {
+    std::ranges::for_each(hosts, &SimulatedHost::add_launcher);
+    step_observer_.emplace([this] {
+      for (SimulatedHost& host : hosts) {
+        host.get_launcher().record_step();
+      }
+    });
+  }
   simulation.run_for(2 * wire::kReportInterval);
   require_success(run(import_image()));
 }
 
 Fleet::~Fleet() {
   get_operator_node().kill();
+  step_observer_.reset();
   hosts.clear();
 }
 
@@ -76,7 +85,7 @@ void Fleet::add_host(const FleetConfig& config) {
   const auto create_hypervisors = [this, host_index](Runtime& runtime, size_t shard_index) {
     attachment::Hypervisors hypervisors;
     hypervisors[uses_qemu_specs_ ? wire::VmSpec::kQemu : wire::VmSpec::kWorkload] =
-        create_simulated_hypervisor(simulation.get_scheduler(), hosts[host_index].get_node(), runtime, vms,
+        create_simulated_hypervisor(simulation.get_scheduler(), hosts[host_index], runtime, vms,
                                     survivors_[{host_index, shard_index}]);
     return hypervisors;
   };
@@ -282,6 +291,9 @@ void Fleet::end_faults() {
   simulation.get_topology().heal_partitions();
   controllers.get_store().is_available = true;
   for (SimulatedHost& host : hosts) {
+    if (step_observer_) {
+      host.get_launcher().crash_after_steps(0);
+    }
     if (host.is_stopping()) {
       get_operator_node().spawn([&host](Runtime&) -> Task<> {
         co_await host.request_stop().wait();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/methods/host_methods.h"
+#include "tests/support/cache/step_observer.h"
 #include "tests/support/cluster/simulated_storage.h"
 #include "tests/support/controller/simulated_controllers.h"
 #include "tests/support/fleet/simulated_host.h"
@@ -25,6 +26,8 @@ struct FleetConfig {
   wire::Platform host_platform = wire::PLATFORM_PHYSICAL;
   // The identities and the controllers' addresses are set by the fleet.
   SimulatedStorageOptions storage{};
+  // Of the hosts. Each start of a daemon then costs two real memory files.
+  bool has_launchers = false;
 };
 
 // Production controllers, storage servers and hosts ("host-0", "host-1", ...) in one simulation, with guests
@@ -134,6 +137,7 @@ class Fleet {
   bool uses_qemu_specs_;
   // The key is the host's index and the shard's index.
   std::map<std::pair<size_t, size_t>, SurvivingGuests> survivors_;
+  std::optional<cache::ScopedStepObserver> step_observer_;
 };
 
 }  // namespace handoff::sim

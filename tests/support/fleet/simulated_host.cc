@@ -26,17 +26,32 @@ Future<bool> SimulatedHost::request_stop() {
   return exited_;
 }
 
+Future<bool> SimulatedHost::request_reload() {
+  stop_requested_.set_value(false);
+  return exited_;
+}
+
 Task<> SimulatedHost::run_process() {
   stop_requested_ = {};
   exited_ = {};
   const ScopeExit report_exit([this] { exited_.set_value(true); });
+  if (launcher_) {
+    launcher_->prepare_start(options_);
+  }
   FileSystem& file_system = node_.get_disk();
   require_success(co_await create_directories_durably(file_system, options_.data_directory));
   auto clean_stop = require_success(co_await host::read_clean_stop(file_system, options_.data_directory));
+  if (launcher_) {
+    require_success(host::merge_stored_records(*options_.record_store, clean_stop));
+  }
   host::Host host(node_.get_runtimes(), options_);
   require_success(co_await host.start(std::move(clean_stop)));
 
-  co_await stop_requested_.wait();
+  if (!co_await stop_requested_.wait()) {
+    co_await host.prepare_reload();
+    launcher_->crash_daemon();
+    co_await sleep_until(kNoDeadline);
+  }
   require_success(co_await host.suspend_groups());
   require_success(co_await host.stop_shards());
   scheduler_.schedule_event(scheduler_.get_elapsed_time(), [this, exited = exited_] {

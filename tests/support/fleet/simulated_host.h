@@ -1,7 +1,7 @@
 #pragma once
 
 #include "host/host.h"
-#include "tests/support/simulator/simulation.h"
+#include "tests/support/fleet/simulated_launcher.h"
 
 namespace handoff::sim {
 
@@ -23,6 +23,13 @@ class SimulatedHost {
   const std::string& get_name() const { return options_.name; }
   const std::string& get_address() const { return options_.listen_address; }
 
+  // Precondition: the simulation has not run since the construction.
+  void add_launcher() { launcher_.emplace(scheduler_, node_); }
+  // Precondition: add_launcher was called.
+  SimulatedLauncher& get_launcher() { return *launcher_; }
+  bool has_daemon_crashed() const { return launcher_ && launcher_->has_crashed(); }
+  // Like request_stop, but the daemon leaves its memory to the next one. Precondition: it has a launcher.
+  Future<bool> request_reload();
   // SIGTERM. The future is set when the process has ended, for any cause.
   Future<bool> request_stop();
   bool is_stopping() const { return stop_requested_.is_ready() && !exited_.is_ready(); }
@@ -33,7 +40,8 @@ class SimulatedHost {
   Scheduler& scheduler_;
   Node& node_;
   host::HostOptions options_;
-  // Both belong to the current or the latest process.
+  std::optional<SimulatedLauncher> launcher_;
+  // Both belong to the current or the latest process. The request's value is false for a reload.
   Future<bool> stop_requested_;
   Future<bool> exited_;
 };

@@ -20,23 +20,38 @@ Task<> discard_memory(Listener& listener) {
   }
 }
 
+// See SimulatedLauncher::crash_daemon.
+Task<> suspend_after_crash(const SimulatedHost& host) {
+  if (host.has_daemon_crashed()) {
+    co_await sleep_until(kNoDeadline);
+  }
+}
+
 class SimulatedVm final : public VirtualMachine {
  public:
-  SimulatedVm(Scheduler& scheduler, Node& node, SurvivingGuests& survivors, std::string key,
+  SimulatedVm(Scheduler& scheduler, const SimulatedHost& host, SurvivingGuests& survivors, std::string key,
               std::unique_ptr<Guest> guest, std::shared_ptr<hypervisor::RunDeadline> run_deadline)
       : scheduler_(scheduler),
-        node_(node),
+        host_(host),
         survivors_(survivors),
         key_(std::move(key)),
         guest_(std::move(guest)),
         run_deadline_(std::move(run_deadline)) {
-    const auto update_deadline = [this] { guest_->set_run_deadline(run_deadline_->get_time()); };
+    const auto update_deadline = [this] {
+      if (!host_.has_daemon_crashed()) {
+        guest_->set_run_deadline(run_deadline_->get_time());
+      }
+    };
     update_deadline();
     run_deadline_->set_observer(update_deadline);
   }
 
   ~SimulatedVm() override {
     run_deadline_->set_observer(nullptr);
+    if (host_.has_daemon_crashed()) {
+      survivors_[key_] = std::move(guest_);
+      return;
+    }
     const bool has_host_crashed = !node_.is_running();
     if (has_host_crashed && !is_detached_) {
       // The kernel kills such a guest. It survives here only to show that its requests are refused.
@@ -102,6 +117,7 @@ class SimulatedVm final : public VirtualMachine {
   Task<Result<>> send_final_memory() override {
     co_await sleep_for(guest_->get_vm().options.final_memory_duration);
     const Result<> result = co_await run_step("send_final_memory");
+    co_await suspend_after_crash(host_);
     if (!result && !guest_->has_exited()) {
       guest_->resume();
     } else if (result && external_copy_allowed_) {
@@ -150,6 +166,7 @@ class SimulatedVm final : public VirtualMachine {
     if (resume_duration_ > 0s) {
       co_await sleep_for(std::exchange(resume_duration_, 0s));
     }
+    co_await suspend_after_crash(host_);
     if (scheduler_.generate_bool(guest_->get_vm().options.start_failure_probability)) {
       guest_->exit();
     }
@@ -169,6 +186,12 @@ class SimulatedVm final : public VirtualMachine {
     return key_;
   }
   std::optional<uint64_t> get_max_detached_state_size() const override { return key_.size(); }
+  std::string save_state() const override { return key_; }
+  void continue_after_adoption() override {
+    if (!guest_->is_running() && !guest_->has_exited() && !host_.has_daemon_crashed()) {
+      guest_->resume();
+    }
+  }
 
  private:
   // The guest stops only after the link has taken all but one chunk of its memory.
@@ -220,7 +243,8 @@ class SimulatedVm final : public VirtualMachine {
   }
 
   Scheduler& scheduler_;
-  Node& node_;
+  const SimulatedHost& host_;
+  Node& node_ = host_.get_node();
   SurvivingGuests& survivors_;
   std::string key_;
   std::unique_ptr<Guest> guest_;
@@ -239,10 +263,10 @@ class SimulatedVm final : public VirtualMachine {
 
 class SimulatedHypervisor final : public hypervisor::Hypervisor {
  public:
-  SimulatedHypervisor(Scheduler& scheduler, Node& node, Runtime& runtime, VmOracles& vms,
+  SimulatedHypervisor(Scheduler& scheduler, const SimulatedHost& host, Runtime& runtime, VmOracles& vms,
                       SurvivingGuests& survivors)
       : scheduler_(scheduler),
-        node_(node),
+        host_(host),
         runtime_(runtime),
         vms_(vms),
         survivors_(survivors),
@@ -256,6 +280,12 @@ class SimulatedHypervisor final : public hypervisor::Hypervisor {
       co_await sleep_for(kOrphanLifetime);
       orphans_.clear();
     });
+  }
+
+  ~SimulatedHypervisor() override {
+    if (host_.has_daemon_crashed()) {
+      survivors_.merge(orphans_);
+    }
   }
 
   Task<Result<std::unique_ptr<VirtualMachine>>> boot_vm(VmConfig config) override {
@@ -294,17 +324,19 @@ class SimulatedHypervisor final : public hypervisor::Hypervisor {
  private:
   Task<std::unique_ptr<Guest>> create_guest(const VmConfig& config) {
     co_await sleep_for(scheduler_.generate_duration(kMaxStepDuration));
+    co_await suspend_after_crash(host_);
     co_return std::make_unique<Guest>(scheduler_, runtime_, node_.get_name(), vms_.at(config.spec.name()),
                                       config.disks);
   }
 
   std::unique_ptr<SimulatedVm> wrap_guest(const VmConfig& config, std::unique_ptr<Guest> guest) {
-    return std::make_unique<SimulatedVm>(scheduler_, node_, survivors_, config.disks.front().export_name,
+    return std::make_unique<SimulatedVm>(scheduler_, host_, survivors_, config.disks.front().export_name,
                                          std::move(guest), config.run_deadline);
   }
 
   Scheduler& scheduler_;
-  Node& node_;
+  const SimulatedHost& host_;
+  Node& node_ = host_.get_node();
   Runtime& runtime_;
   VmOracles& vms_;
   SurvivingGuests& survivors_;
@@ -314,10 +346,10 @@ class SimulatedHypervisor final : public hypervisor::Hypervisor {
 
 }  // namespace
 
-std::unique_ptr<hypervisor::Hypervisor> create_simulated_hypervisor(Scheduler& scheduler, Node& node,
+std::unique_ptr<hypervisor::Hypervisor> create_simulated_hypervisor(Scheduler& scheduler, const SimulatedHost& host,
                                                                     Runtime& runtime, VmOracles& vms,
                                                                     SurvivingGuests& survivors) {
-  return std::make_unique<SimulatedHypervisor>(scheduler, node, runtime, vms, survivors);
+  return std::make_unique<SimulatedHypervisor>(scheduler, host, runtime, vms, survivors);
 }
 
 }  // namespace handoff::sim

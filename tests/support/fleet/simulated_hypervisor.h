@@ -1,7 +1,7 @@
 #pragma once
 
 #include "tests/support/fleet/guest.h"
-#include "tests/support/simulator/node.h"
+#include "tests/support/fleet/simulated_host.h"
 
 namespace handoff::sim {
 
@@ -10,7 +10,7 @@ using SurvivingGuests = std::map<std::string, std::unique_ptr<Guest>>;
 
 // Returns a driver whose guests run in the simulation. Like QEMU processes they survive a graceful stop or a
 // crash of their host, in `survivors`. The next driver kills those that it has not adopted after one second.
-std::unique_ptr<hypervisor::Hypervisor> create_simulated_hypervisor(Scheduler& scheduler, Node& node,
+std::unique_ptr<hypervisor::Hypervisor> create_simulated_hypervisor(Scheduler& scheduler, const SimulatedHost& host,
                                                                     Runtime& runtime, VmOracles& vms,
                                                                     SurvivingGuests& survivors);
 

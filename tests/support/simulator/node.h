@@ -104,6 +104,8 @@ class Node {
   uint64_t get_boot_index() const { return boot_index_; }
   bool has_power() const { return state_ != State::kPoweredOff; }
 
+  // Of the event loops of all shards.
+  uint64_t iteration_count = 0;
   // Accumulated only while it has a value, because that takes two system calls per iteration.
   std::optional<CpuUsage> cpu_usage;
 

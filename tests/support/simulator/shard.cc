@@ -72,6 +72,7 @@ void Shard::run_iteration() {
   const Executor::Activation activation(executor_);
   const Duration start_cpu_time = node_.cpu_usage ? get_cpu_time() : 0s;
   const uint64_t start_block_count = executed_block_count;
+  ++node_.iteration_count;
   is_iterating_ = true;
   for (size_t count = posted_functions_.size(); count > 0 && !posted_functions_.empty(); --count) {
     const std::function<void()> function = std::move(posted_functions_.front());

@@ -1,0 +1,253 @@
+// Crashes of a host's daemon, whose launcher keeps the cache region. The oracle checks every request.
+
+#include "tests/simulation/fleet/test_fleet.h"
+#include "tests/support/cluster/machine_snapshot.h"
+#include "tests/support/guards/removable_guards.h"
+
+namespace handoff::sim {
+namespace {
+
+// Its dirty data stays in the cache, and is often overwritten.
+constexpr GuestOptions kCrashGuest{.logs_per_disk = 2,
+                                   .region_size = 64 * kKiB,
+                                   .max_request_interval = 100ms,
+                                   .flush_share = 0.03,
+                                   .read_share = 0.4,
+                                   .discard_share = 0.2};
+
+class DaemonCrashFleet : public TestFleet {
+ public:
+  explicit DaemonCrashFleet(const GuestOptions& options = kCrashGuest)
+      : TestFleet({.controller_count = 1,
+                   .host_count = 2,
+                   .cache = {.capacity_bytes = 512 * kKiB},
+                   .has_launchers = true}),
+        vm(create_vm(0, options)) {
+    simulation.run_for(1s);
+  }
+
+  SimulatedHost& find_owner() { return vm.last_host_name == source.get_name() ? source : destination; }
+
+  void restart_daemon(SimulatedHost& host) {
+    simulation.run_for(10ms);
+    host.get_node().restart();
+  }
+
+  // Returns whether the guest reads all of its data again. It does not flush.
+  bool reads_all_data(Duration timeout = 500ms) {
+    const auto guest = std::ranges::find_if(vm.guests, &Guest::is_running);
+    if (guest == vm.guests.end()) {
+      return false;
+    }
+    const Future<bool> has_read = (*guest)->spawn([](GuestDisk& disk, const VmOracle& oracle) -> Task<> {
+      co_await disk.read(oracle.get_region(0));
+      co_await disk.read(oracle.get_region(1));
+    }((*guest)->get_disk(0), vm));
+    return simulation.run_until([&] { return has_read.is_ready(); }, timeout);
+  }
+
+  // Crashes the source at each of its next steps in turn, and stops at the first violation.
+  void crash_during_requests(int crash_count) {
+    for (int index = 0; index < crash_count && get_verdict(); ++index) {
+      source.get_launcher().crash_after_steps(1 + index % 37);
+      ASSERT_TRUE(simulation.run_until([&] { return source.get_launcher().has_crashed(); }, 1min));
+      restart_daemon(source);
+      ASSERT_TRUE(reads_all_data()) << "index=" << index;
+    }
+  }
+
+  VmOracle& vm;
+};
+
+TEST(DaemonCrashTest, GuestKeepsItsWritesThroughCrashesDuringRequests) {
+  DaemonCrashFleet fleet;
+  fleet.crash_during_requests(150);
+  EXPECT_EQ(fleet.vm.get_boot_count(), 1);
+  EXPECT_OK(check_recovery(fleet));
+}
+
+TEST(DaemonCrashTest, OracleDetectsTheRemovedPublicationOrder) {
+  const ScopedGuardRemoval removal("publication_order");
+  GuestOptions options = kCrashGuest;
+  options.discard_share = 0.6;
+  DaemonCrashFleet fleet(options);
+  fleet.crash_during_requests(2000);
+  EXPECT_ERROR(fleet.get_verdict(), ErrorCode::kCorruption);
+}
+
+TEST(DaemonCrashTest, GuestSurvivesACrashAtEachStepOfTheRestart) {
+  DaemonCrashFleet fleet;
+  SimulatedLauncher& launcher = fleet.source.get_launcher();
+  uint64_t step_count = 0;
+  for (bool has_crashed = true; has_crashed;) {
+    launcher.crash_daemon();
+    launcher.crash_after_steps(++step_count);
+    fleet.restart_daemon(fleet.source);
+    fleet.simulation.run_for(20ms);
+    launcher.crash_after_steps(0);
+    if ((has_crashed = launcher.has_crashed())) {
+      fleet.restart_daemon(fleet.source);
+    }
+    ASSERT_TRUE(fleet.reads_all_data()) << "step_count=" << step_count;
+  }
+  EXPECT_GT(step_count, 30);
+  EXPECT_EQ(fleet.vm.get_boot_count(), 1);
+  EXPECT_OK(check_recovery(fleet));
+}
+
+TEST(DaemonCrashTest, RestartNeedsNoControllerNoLeaseWaitAndOnlyAQuorum) {
+  DaemonCrashFleet fleet;
+  const uint64_t epoch = fleet.fetch_status(fleet.source).groups(0).epoch();
+  fleet.controllers.get_nodes().front()->kill();
+  fleet.storage.get_node(0).freeze();
+  fleet.source.get_launcher().crash_daemon();
+  fleet.restart_daemon(fleet.source);
+  EXPECT_TRUE(fleet.reads_all_data(200ms));
+  EXPECT_GT(fleet.fetch_status(fleet.source).groups(0).epoch(), epoch);
+  EXPECT_OK(check_recovery(fleet));
+}
+
+TEST(DaemonCrashTest, ReloadKeepsDirtyDataAndTheBaseImageWithoutAFlush) {
+  DaemonCrashFleet fleet({.queue_depth = 0, .reads_while_stopped = false});
+  Guest& guest = *fleet.vm.guests.front();
+  const auto run_request = [&](Task<> request) {
+    const Future<bool> completed = guest.spawn(std::move(request));
+    return fleet.simulation.run_until([&] { return completed.is_ready(); }, 1s);
+  };
+  ASSERT_TRUE(run_request(guest.get_disk(0).write({0, 8 * kKiB}, false, false)));
+  ASSERT_TRUE(run_request(guest.get_disk(0).read(fleet.vm.get_region(0))));
+  const wire::CacheStats before = fleet.fetch_status(fleet.source).cache();
+  ASSERT_GT(before.base_cached_bytes(), 0);
+
+  fleet.run(fleet.source.request_reload().wait());
+  fleet.restart_daemon(fleet.source);
+  ASSERT_TRUE(run_request(guest.get_disk(0).read(fleet.vm.get_region(0))));
+  const wire::CacheStats after = fleet.fetch_status(fleet.source).cache();
+  EXPECT_EQ(after.storage_write_bytes(), 8 * kKiB);
+  EXPECT_EQ(after.base_cached_bytes(), before.base_cached_bytes());
+  EXPECT_EQ(after.storage_read_bytes(), 0);
+  EXPECT_OK(check_recovery(fleet));
+}
+
+// Another host takes the VM over, and writes, while the daemon is down.
+void restart_after_takeover(DaemonCrashFleet& fleet) {
+  fleet.controllers.get_nodes().front()->kill();
+  fleet.source.get_launcher().crash_daemon();
+  ASSERT_OK(fleet.run(fleet.take_over_vm(fleet.vm, fleet.destination)));
+  fleet.simulation.run_for(2s);
+  ASSERT_TRUE(fleet.is_served_on(fleet.vm, fleet.destination));
+  fleet.restart_daemon(fleet.source);
+  fleet.simulation.run_for(2s);
+}
+
+TEST(DaemonCrashTest, DiscardsTheCacheAndTheGuestAfterATakeover) {
+  DaemonCrashFleet fleet;
+  restart_after_takeover(fleet);
+  const wire::HostStatus status = fleet.fetch_status(fleet.source);
+  EXPECT_THAT(status.groups(), testing::IsEmpty());
+  EXPECT_EQ(status.cache().cached_bytes(), status.cache().base_cached_bytes());
+  EXPECT_EQ(fleet.vm.guests.size(), 1);
+  EXPECT_TRUE(fleet.is_served_on(fleet.vm, fleet.destination));
+  EXPECT_OK(fleet.get_verdict());
+}
+
+TEST(DaemonCrashTest, OracleDetectsTheRemovedEpochCheck) {
+  const ScopedGuardRemoval removal("restart_epoch_check");
+  DaemonCrashFleet fleet;
+  restart_after_takeover(fleet);
+  EXPECT_ERROR(fleet.get_verdict(), ErrorCode::kCorruption);
+}
+
+// All servers are reverted while the daemon is down.
+TEST(DaemonCrashTest, StopsTheGuestIfStorageHasLostAFlushedWrite) {
+  DaemonCrashFleet fleet({.queue_depth = 0, .reads_while_stopped = false});
+  fleet.controllers.get_nodes().front()->kill();
+  std::vector<MachineSnapshot> snapshots;
+  for (size_t index = 0; index < fleet.storage.get_nodes().size(); ++index) {
+    snapshots.emplace_back(fleet.storage, index);
+  }
+  Guest& guest = *fleet.vm.guests.front();
+  const Future<bool> has_written = guest.spawn(guest.get_disk(0).write({0, 8 * kKiB}, false, true));
+  ASSERT_TRUE(fleet.simulation.run_until([&] { return has_written.is_ready(); }, 1s));
+  fleet.source.get_launcher().crash_daemon();
+  for (MachineSnapshot& snapshot : snapshots) {
+    snapshot.revert_machine();
+  }
+  fleet.restart_daemon(fleet.source);
+  fleet.simulation.run_for(10s);
+  EXPECT_THAT(fleet.fetch_status(fleet.source).groups(), testing::IsEmpty());
+  EXPECT_THAT(fleet.vm.guests, testing::IsEmpty());
+}
+
+enum class CrashedSide { kSource, kDestination, kBoth };
+enum class CrashStep { kStore, kIteration };
+
+class HandoffCrashTest : public testing::TestWithParam<std::tuple<CrashedSide, CrashStep>> {};
+
+// Each handoff crashes one step later than the previous one, until one ends first.
+TEST_P(HandoffCrashTest, HandoffCompletesOrAbortsAfterACrashAtEachStep) {
+  const auto [side, step] = GetParam();
+  GuestOptions options = kCrashGuest;
+  options.region_size = 16 * kKiB;
+  options.queue_depth = 1;
+  options.max_request_interval = 500ms;
+  options.reads_while_stopped = false;
+  DaemonCrashFleet fleet(options);
+  std::map<wire::MigrationOutcome, int> outcome_counts;
+  for (uint64_t step_count = 1, missed_count = 0; missed_count < 3; ++step_count) {
+    SCOPED_TRACE(fmt::format("step_count={}", step_count));
+    SimulatedHost& from = fleet.find_owner();
+    SimulatedHost& to = &from == &fleet.source ? fleet.destination : fleet.source;
+    SimulatedHost& host = side == CrashedSide::kDestination ? to : from;
+    const uint64_t last_iteration = host.get_node().iteration_count + step_count;
+    host.get_launcher().crash_after_steps(step == CrashStep::kStore ? step_count : 0);
+    Future<Result<v1::Migration>> migration;
+    fleet.get_operator_node().spawn([&, migration](Runtime&) -> Task<> {
+      migration.set_value(co_await fleet.migrate_vm(fleet.vm, to.get_name()));
+    });
+    ASSERT_TRUE(fleet.simulation.run_until([&] {
+      if (step == CrashStep::kIteration && host.get_node().iteration_count >= last_iteration) {
+        host.get_launcher().crash_daemon();
+      }
+      return host.get_launcher().has_crashed() || migration.is_ready();
+    }));
+    host.get_launcher().crash_after_steps(0);
+    if (!host.get_launcher().has_crashed()) {
+      ++missed_count;
+      continue;
+    }
+    if (side == CrashedSide::kBoth) {
+      to.get_launcher().crash_daemon();
+      fleet.restart_daemon(to);
+    }
+    fleet.restart_daemon(host);
+    const Result<v1::Migration> result = fleet.run(migration.wait());
+    const wire::MigrationOutcome outcome = result ? result->status().outcome() : wire::MIGRATION_OUTCOME_REFUSED;
+    ++outcome_counts[outcome];
+    const Result<std::string> host_name = fleet.run(wait_until_vm_runs(fleet, fleet.vm));
+    ASSERT_OK(fleet.get_verdict());
+    ASSERT_OK(host_name);
+    ASSERT_EQ(fleet.vm.get_boot_count(), 1) << (result ? result->ShortDebugString() : result.error().message);
+    EXPECT_EQ(*host_name, (outcome == wire::MIGRATION_OUTCOME_COMPLETED ? to : from).get_name())
+        << (result ? result->ShortDebugString() : result.error().message);
+  }
+  EXPECT_GT(outcome_counts[wire::MIGRATION_OUTCOME_COMPLETED], 0);
+  EXPECT_GT(outcome_counts[wire::MIGRATION_OUTCOME_ABORTED], 0);
+  for (const auto& [outcome, count] : outcome_counts) {
+    fmt::print("{}={}\n", wire::MigrationOutcome_Name(outcome), count);
+  }
+  EXPECT_OK(check_recovery(fleet));
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    , HandoffCrashTest,
+    testing::Combine(testing::Values(CrashedSide::kSource, CrashedSide::kDestination, CrashedSide::kBoth),
+                     testing::Values(CrashStep::kStore, CrashStep::kIteration)),
+    [](const auto& info) {
+      return fmt::format("{}_{}",
+                         std::array{"source", "destination", "both"}[static_cast<int>(std::get<0>(info.param))],
+                         std::get<1>(info.param) == CrashStep::kStore ? "store" : "iteration");
+    });
+
+}  // namespace
+}  // namespace handoff::sim
