@@ -51,6 +51,7 @@ Add each new entry to this index. The grouping is model-labelled.
 ### Cache and NBD
 
 - [Cache memory: sharing between shards, index and eviction](decisions/cache-memory.md)
+- [A cache that survives its daemon](decisions/cache-region.md)
 - [Slowing a guest that outruns writeback](decisions/cache-convergence.md)
 - [NBD request path](decisions/nbd-request-path.md)
 - [The cost of block status](decisions/block-status.md)

@@ -129,6 +129,52 @@ TEST(DaemonCrashTest, ReloadKeepsDirtyDataAndTheBaseImageWithoutAFlush) {
   EXPECT_OK(check_recovery(fleet));
 }
 
+TEST(DaemonCrashTest, GracefulStopDirectlyAfterACrashFlushesTheRecoveredData) {
+  DaemonCrashFleet fleet;
+  for (Duration delay = 1us; delay < 10ms; delay *= 2) {
+    fleet.source.get_launcher().crash_daemon();
+    fleet.restart_daemon(fleet.source);
+    fleet.simulation.run_for(delay);
+    fleet.stop_gracefully(fleet.source);
+    fleet.restart_daemon(fleet.source);
+    ASSERT_TRUE(fleet.reads_all_data());
+    fleet.simulation.run_for(1s);
+  }
+  EXPECT_OK(check_recovery(fleet));
+}
+
+TEST(DaemonCrashTest, StopOfAVmFlushesItsWritesAfterACrashAtEachStep) {
+  DaemonCrashFleet fleet;
+  fleet.vm.on_boot = [&](auto&&...) { fleet.vm.require_acknowledged_writes(); };
+  SimulatedLauncher& launcher = fleet.source.get_launcher();
+  uint64_t step_count = 1;
+  for (bool has_crashed = true; has_crashed; step_count += 3) {
+    launcher.crash_after_steps(step_count);
+    Future<bool> stopped;
+    fleet.get_operator_node().spawn([&, stopped](Runtime&) -> Task<> {
+      while (!co_await fleet.stop_vm(fleet.vm, "StopVm")) {
+        co_await sleep_for(100ms);
+      }
+      stopped.set_value(true);
+    });
+    ASSERT_TRUE(fleet.simulation.run_until([&] { return launcher.has_crashed() || stopped.is_ready(); }, 1min));
+    launcher.crash_after_steps(0);
+    if ((has_crashed = launcher.has_crashed())) {
+      fleet.restart_daemon(fleet.source);
+    }
+    ASSERT_TRUE(fleet.simulation.run_until([&] { return stopped.is_ready(); }, 1min));
+    ASSERT_OK(fleet.run(fleet.start_vm(fleet.vm)));
+    ASSERT_TRUE(fleet.reads_all_data());
+    ASSERT_OK(fleet.get_verdict()) << "step_count=" << step_count;
+    if (&fleet.find_owner() != &fleet.source) {
+      ASSERT_THAT(fleet.migrate_to(fleet.vm, fleet.source), has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
+    }
+    fleet.simulation.run_for(300ms);
+  }
+  EXPECT_GT(step_count, 20);
+  EXPECT_OK(check_recovery(fleet));
+}
+
 // Another host takes the VM over, and writes, while the daemon is down.
 void restart_after_takeover(DaemonCrashFleet& fleet) {
   fleet.controllers.get_nodes().front()->kill();

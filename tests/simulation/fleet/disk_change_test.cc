@@ -32,7 +32,7 @@ class HotPlugFleet : protected TestFleet {
 
 class DiskChangeTest : public testing::TestWithParam<uint64_t>, protected HotPlugFleet {
  protected:
-  DiskChangeTest() : HotPlugFleet({.seed = GetParam()}) {
+  DiskChangeTest() : HotPlugFleet({.seed = GetParam(), .has_launchers = true}) {
     get_operator_node().spawn([this](Runtime& /*runtime*/) { return replace_disks_repeatedly(); });
     EXPECT_TRUE(wait_until([&] { return change_count >= 3; }, 1min));
     simulation.run_for(simulation.get_scheduler().generate_duration(20ms));
@@ -77,6 +77,18 @@ TEST_P(DiskChangeTest, SurvivesAStorageOutage) {
 TEST_P(DiskChangeTest, SurvivesAGracefulRestart) {
   stop_gracefully(source);
   end_faults();
+  expect_recovery(VmRestarts::kForbidden);
+}
+
+TEST_P(DiskChangeTest, SurvivesCrashesOfTheDaemon) {
+  for (int count = 0; count < 40; ++count) {
+    const int expected_count = change_count + 1;
+    ASSERT_TRUE(wait_until([&] { return change_count >= expected_count; }, 1min, 1ms));
+    source.get_launcher().crash_after_steps(1 + simulation.get_scheduler().generate_below(300));
+    ASSERT_TRUE(simulation.run_until([&] { return source.has_daemon_crashed(); }, 1min));
+    simulation.run_for(1ms);
+    source.get_node().restart();
+  }
   expect_recovery(VmRestarts::kForbidden);
 }
 
