@@ -192,15 +192,22 @@ Task<Result<>> OwnershipGroup::reacquire_restored(Epoch promised_epoch) {
   for (const ReplicatedLog* log : logs.get_data_logs()) {
     highest_epoch = std::max(highest_epoch, Epoch(log->get_checkpoint(get_epoch()).max_epoch()));
   }
+  const auto start_fence = [&](Epoch probed_epoch) {
+    reacquisition.start_with_fence(
+        make_election_fence(std::max(highest_epoch, probed_epoch), get_min_epoch(logs.get_owned_logs())));
+  };
   if (machine.is_outgoing_handoff_undecided()) {
-    co_await source_.wait_for_destination();
+    // A further probe would give a delayed RESUMED record more time to arrive, which fails the handoff.
+    const Epoch probed_epoch = co_await source_.wait_for_destination();
+    if (machine.is_in<Released>()) {
+      start_fence(probed_epoch);
+    }
   }
   for (Backoff backoff(1ms, 200ms); machine.is_in<Restarting, Released>();) {
     const QuorumResponse poll = co_await probe_replicas(logs.get_ownership_log().get_replicas());
     if (!reacquisition.end_if_displaced(poll) && poll.has_quorum() &&
         co_await reacquisition.probe_data_logs()) {
-      reacquisition.start_with_fence(make_election_fence(
-          std::max(highest_epoch, poll.get_max_promised_epoch()), get_min_epoch(logs.get_owned_logs())));
+      start_fence(poll.get_max_promised_epoch());
     } else {
       co_await backoff.wait_for_retry();
     }

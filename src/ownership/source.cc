@@ -66,7 +66,7 @@ Task<Result<>> Source::reacquire_released() {
   co_return machine.check_state<Owned>("abort the release of");
 }
 
-Task<> Source::wait_for_destination() {
+Task<Epoch> Source::wait_for_destination() {
   const StateMachine& machine = holder_.get_machine();
   Reacquisition& reacquisition = holder_.get_reacquisition();
   replication::ReplicaSet& replicas = holder_.get_logs().get_ownership_log().get_replicas();
@@ -81,9 +81,11 @@ Task<> Source::wait_for_destination() {
   };
   // The destination's record may have committed on a replica that has since been reverted.
   replicas.set_read_floor_as_end(false);
+  Epoch promised_epoch;
   Backoff backoff(2ms, 50ms);
   while (machine.is_in<Released>()) {
     QuorumResponse poll = co_await probe_replicas(replicas, is_decisive);
+    promised_epoch = std::max(promised_epoch, poll.get_max_promised_epoch());
     // A live destination announces the commit of its RESUMED record.
     const bool has_lease_expired = poll.has_quorum(is_lease_expired);
     if (!has_lease_expired) {
@@ -94,6 +96,7 @@ Task<> Source::wait_for_destination() {
     }
     co_await backoff.wait_for_retry();
   }
+  co_return promised_epoch;
 }
 
 Task<InDoubtOutcome> Source::resolve_in_doubt() {

@@ -30,8 +30,9 @@ class Source {
   // lease has expired. It waits for a limited time for a replica that could show that a RESUMED record has
   // not committed. Ownership has ended unless the result is kReacquired.
   Task<InDoubtOutcome> resolve_in_doubt();
-  // Its first step. Returns when the destination may be fenced, or the ownership has ended.
-  Task<> wait_for_destination();
+  // Its first step. Returns when the destination may be fenced, or the ownership has ended. The result
+  // is the highest promised epoch that it has seen.
+  Task<Epoch> wait_for_destination();
   // Whether nothing is in progress that would end the ownership on finding a RESUMED record.
   bool can_revoke_commit() const;
   // The destination has promised never to serve: abort_release() then ignores its RESUMED record.

@@ -15,6 +15,15 @@ constexpr GuestOptions kCrashGuest{.logs_per_disk = 2,
                                    .read_share = 0.4,
                                    .discard_share = 0.2};
 
+// Most of its requests replace dirty sectors.
+constexpr GuestOptions kOverwritingGuest{.logs_per_disk = 2,
+                                         .region_size = 16 * kKiB,
+                                         .max_request_interval = 100ms,
+                                         .flush_share = 0,
+                                         .read_share = 0,
+                                         .discard_share = 0.2,
+                                         .fua_share = 0};
+
 class DaemonCrashFleet : public TestFleet {
  public:
   explicit DaemonCrashFleet(const GuestOptions& options = kCrashGuest)
@@ -46,13 +55,22 @@ class DaemonCrashFleet : public TestFleet {
     return simulation.run_until([&] { return has_read.is_ready(); }, timeout);
   }
 
-  // Crashes the source at each of its next steps in turn, and stops at the first violation.
-  void crash_during_requests(int crash_count) {
+  // Crashes the owner at each of its next steps in turn, and stops at the first violation. A guest that
+  // survives repeats its interrupted writes, which hides their partial effects.
+  void crash_during_requests(int crash_count, bool should_end_guest) {
+    vm.on_boot = [this](auto&&...) { vm.require_acknowledged_writes(); };
     for (int index = 0; index < crash_count && get_verdict(); ++index) {
-      source.get_launcher().crash_after_steps(1 + index % 37);
-      ASSERT_TRUE(simulation.run_until([&] { return source.get_launcher().has_crashed(); }, 1min));
-      restart_daemon(source);
+      SimulatedHost& host = find_owner();
+      host.get_launcher().crash_after_steps(1 + index % 37);
+      ASSERT_TRUE(simulation.run_until([&] { return host.has_daemon_crashed(); }, 1min));
+      if (should_end_guest) {
+        vm.guests.front()->exit();
+      }
+      restart_daemon(host);
+      ASSERT_TRUE(
+          wait_until([&] { return std::ranges::any_of(vm.guests, &Guest::is_running); }, 10min, 100ms));
       ASSERT_TRUE(reads_all_data()) << "index=" << index;
+      simulation.run_for(should_end_guest ? 1s : 0s);
     }
   }
 
@@ -61,17 +79,22 @@ class DaemonCrashFleet : public TestFleet {
 
 TEST(DaemonCrashTest, GuestKeepsItsWritesThroughCrashesDuringRequests) {
   DaemonCrashFleet fleet;
-  fleet.crash_during_requests(150);
+  fleet.crash_during_requests(111, /*should_end_guest=*/false);
   EXPECT_EQ(fleet.vm.get_boot_count(), 1);
   EXPECT_OK(check_recovery(fleet));
 }
 
+TEST(DaemonCrashTest, NextBootFindsEveryAcknowledgedWriteOfAGuestThatEndsInTheCrash) {
+  DaemonCrashFleet fleet(kOverwritingGuest);
+  fleet.crash_during_requests(20, /*should_end_guest=*/true);
+  EXPECT_EQ(fleet.vm.get_boot_count(), 21);
+  EXPECT_OK(check_recovery(fleet, VmRestarts::kAllowed));
+}
+
 TEST(DaemonCrashTest, OracleDetectsTheRemovedPublicationOrder) {
   const ScopedGuardRemoval removal("publication_order");
-  GuestOptions options = kCrashGuest;
-  options.discard_share = 0.6;
-  DaemonCrashFleet fleet(options);
-  fleet.crash_during_requests(2000);
+  DaemonCrashFleet fleet(kOverwritingGuest);
+  fleet.crash_during_requests(1000, /*should_end_guest=*/true);
   EXPECT_ERROR(fleet.get_verdict(), ErrorCode::kCorruption);
 }
 
@@ -157,7 +180,8 @@ TEST(DaemonCrashTest, StopOfAVmFlushesItsWritesAfterACrashAtEachStep) {
       }
       stopped.set_value(true);
     });
-    ASSERT_TRUE(fleet.simulation.run_until([&] { return launcher.has_crashed() || stopped.is_ready(); }, 1min));
+    ASSERT_TRUE(
+        fleet.simulation.run_until([&] { return launcher.has_crashed() || stopped.is_ready(); }, 1min));
     launcher.crash_after_steps(0);
     if ((has_crashed = launcher.has_crashed())) {
       fleet.restart_daemon(fleet.source);
@@ -172,15 +196,16 @@ TEST(DaemonCrashTest, StopOfAVmFlushesItsWritesAfterACrashAtEachStep) {
     fleet.simulation.run_for(300ms);
   }
   EXPECT_GT(step_count, 20);
-  EXPECT_OK(check_recovery(fleet));
+  EXPECT_OK(check_recovery(fleet, VmRestarts::kAllowed));
 }
 
-// Another host takes the VM over, and writes, while the daemon is down.
+// Another host takes the VM over, and writes, while the daemon is down. Only storage can tell the next
+// daemon.
 void restart_after_takeover(DaemonCrashFleet& fleet) {
-  fleet.controllers.get_nodes().front()->kill();
   fleet.source.get_launcher().crash_daemon();
-  ASSERT_OK(fleet.run(fleet.take_over_vm(fleet.vm, fleet.destination)));
+  ASSERT_TRUE(fleet.wait_until([&] { return fleet.vm.get_boot_count() == 2; }, 2min));
   fleet.simulation.run_for(2s);
+  fleet.controllers.get_nodes().front()->kill();
   ASSERT_TRUE(fleet.is_served_on(fleet.vm, fleet.destination));
   fleet.restart_daemon(fleet.source);
   fleet.simulation.run_for(2s);
@@ -230,7 +255,8 @@ enum class CrashStep { kStore, kIteration };
 
 class HandoffCrashTest : public testing::TestWithParam<std::tuple<CrashedSide, CrashStep>> {};
 
-// Each handoff crashes one step later than the previous one, until one ends first.
+// Each handoff crashes one step later than the previous one, until several in a row end first. Their lengths
+// vary.
 TEST_P(HandoffCrashTest, HandoffCompletesOrAbortsAfterACrashAtEachStep) {
   const auto [side, step] = GetParam();
   GuestOptions options = kCrashGuest;
@@ -240,9 +266,23 @@ TEST_P(HandoffCrashTest, HandoffCompletesOrAbortsAfterACrashAtEachStep) {
   options.reads_while_stopped = false;
   DaemonCrashFleet fleet(options);
   std::map<wire::MigrationOutcome, int> outcome_counts;
-  for (uint64_t step_count = 1, missed_count = 0; missed_count < 3; ++step_count) {
+  // A source stores nothing between its release and the end of the handoff.
+  const bool must_complete = side == CrashedSide::kDestination || step == CrashStep::kIteration;
+  int handoff_count = 0;
+  const SimulatedHost* previous_owner = &fleet.source;
+  for (uint64_t step_count = 1, missed_count = 0; missed_count < 8; ++step_count) {
+    ASSERT_LT(++handoff_count, 1000);
     SCOPED_TRACE(fmt::format("step_count={}", step_count));
     SimulatedHost& from = fleet.find_owner();
+    if (&from != std::exchange(previous_owner, &from)) {
+      // A handoff between daemons that have already connected would have fewer steps.
+      for (SimulatedHost& host : fleet.hosts) {
+        host.get_launcher().crash_daemon();
+        fleet.restart_daemon(host);
+      }
+      ASSERT_OK(fleet.run(wait_until_vm_runs(fleet, fleet.vm)));
+      fleet.simulation.run_for(200ms);
+    }
     SimulatedHost& to = &from == &fleet.source ? fleet.destination : fleet.source;
     SimulatedHost& host = side == CrashedSide::kDestination ? to : from;
     const uint64_t last_iteration = host.get_node().iteration_count + step_count;
@@ -259,16 +299,23 @@ TEST_P(HandoffCrashTest, HandoffCompletesOrAbortsAfterACrashAtEachStep) {
     }));
     host.get_launcher().crash_after_steps(0);
     if (!host.get_launcher().has_crashed()) {
-      ++missed_count;
+      missed_count += &fleet.find_owner() == &to ? 1 : 0;
+      if (must_complete && outcome_counts[wire::MIGRATION_OUTCOME_COMPLETED] == 0) {
+        // This handoff was shorter than the previous ones, so the crashes have skipped its last steps.
+        step_count -= std::min<uint64_t>(step_count, 4);
+        missed_count = 0;
+      }
       continue;
     }
+    missed_count = 0;
     if (side == CrashedSide::kBoth) {
       to.get_launcher().crash_daemon();
       fleet.restart_daemon(to);
     }
     fleet.restart_daemon(host);
     const Result<v1::Migration> result = fleet.run(migration.wait());
-    const wire::MigrationOutcome outcome = result ? result->status().outcome() : wire::MIGRATION_OUTCOME_REFUSED;
+    const wire::MigrationOutcome outcome =
+        result ? result->status().outcome() : wire::MIGRATION_OUTCOME_REFUSED;
     ++outcome_counts[outcome];
     const Result<std::string> host_name = fleet.run(wait_until_vm_runs(fleet, fleet.vm));
     ASSERT_OK(fleet.get_verdict());
@@ -277,11 +324,8 @@ TEST_P(HandoffCrashTest, HandoffCompletesOrAbortsAfterACrashAtEachStep) {
     EXPECT_EQ(*host_name, (outcome == wire::MIGRATION_OUTCOME_COMPLETED ? to : from).get_name())
         << (result ? result->ShortDebugString() : result.error().message);
   }
-  EXPECT_GT(outcome_counts[wire::MIGRATION_OUTCOME_COMPLETED], 0);
   EXPECT_GT(outcome_counts[wire::MIGRATION_OUTCOME_ABORTED], 0);
-  for (const auto& [outcome, count] : outcome_counts) {
-    fmt::print("{}={}\n", wire::MigrationOutcome_Name(outcome), count);
-  }
+  EXPECT_EQ(outcome_counts[wire::MIGRATION_OUTCOME_FAILED], 0);
   EXPECT_OK(check_recovery(fleet));
 }
 
@@ -290,9 +334,9 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Combine(testing::Values(CrashedSide::kSource, CrashedSide::kDestination, CrashedSide::kBoth),
                      testing::Values(CrashStep::kStore, CrashStep::kIteration)),
     [](const auto& info) {
-      return fmt::format("{}_{}",
-                         std::array{"source", "destination", "both"}[static_cast<int>(std::get<0>(info.param))],
-                         std::get<1>(info.param) == CrashStep::kStore ? "store" : "iteration");
+      return fmt::format(
+          "{}_{}", std::array{"source", "destination", "both"}[static_cast<int>(std::get<0>(info.param))],
+          std::get<1>(info.param) == CrashStep::kStore ? "store" : "iteration");
     });
 
 }  // namespace

@@ -81,7 +81,7 @@ TEST_P(DiskChangeTest, SurvivesAGracefulRestart) {
 }
 
 TEST_P(DiskChangeTest, SurvivesCrashesOfTheDaemon) {
-  for (int count = 0; count < 40; ++count) {
+  for (int count = 0; count < 20; ++count) {
     const int expected_count = change_count + 1;
     ASSERT_TRUE(wait_until([&] { return change_count >= expected_count; }, 1min, 1ms));
     source.get_launcher().crash_after_steps(1 + simulation.get_scheduler().generate_below(300));

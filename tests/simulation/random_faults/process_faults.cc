@@ -111,7 +111,8 @@ Task<> crash_daemon(FaultContext& context) {
   SimulatedHost& host = select_launched_host(context);
   do {
     co_await crash_at_random_step(context, host);
-    log_info("daemon crashed: time={:.6f} host={}", to_seconds(context.random.get_elapsed_time()), host.get_name());
+    log_info("daemon crashed: time={:.6f} host={}", to_seconds(context.random.get_elapsed_time()),
+             host.get_name());
     co_await sleep_for(context.random.generate_duration(50ms));
     if (host.has_daemon_crashed() && host.get_node().has_power()) {
       host.get_node().restart();
@@ -182,7 +183,10 @@ std::vector<FaultKind> list_process_faults() {
       {.name = "host_graceful_restart", .inject = restart_host_gracefully},
       {.name = "daemon_restarts", .inject = restart_daemons},
       {.name = "daemon_crash", .inject = crash_daemon, .needs_launchers = true},
-      {.name = "daemon_outage", .inject = crash_daemon_and_delay_restart, .may_restart_vms = true, .needs_launchers = true},
+      {.name = "daemon_outage",
+       .inject = crash_daemon_and_delay_restart,
+       .may_restart_vms = true,
+       .needs_launchers = true},
       {.name = "daemon_reload", .inject = reload_daemon, .needs_launchers = true},
       {.name = "storage_kill", .inject = kill_process<Role::kStorage>},
       {.name = "storage_power_loss", .inject = cut_power<Role::kStorage>},

@@ -346,7 +346,8 @@ class SimulatedHypervisor final : public hypervisor::Hypervisor {
 
 }  // namespace
 
-std::unique_ptr<hypervisor::Hypervisor> create_simulated_hypervisor(Scheduler& scheduler, const SimulatedHost& host,
+std::unique_ptr<hypervisor::Hypervisor> create_simulated_hypervisor(Scheduler& scheduler,
+                                                                    const SimulatedHost& host,
                                                                     Runtime& runtime, VmOracles& vms,
                                                                     SurvivingGuests& survivors) {
   return std::make_unique<SimulatedHypervisor>(scheduler, host, runtime, vms, survivors);

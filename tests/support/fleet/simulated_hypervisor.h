@@ -10,7 +10,8 @@ using SurvivingGuests = std::map<std::string, std::unique_ptr<Guest>>;
 
 // Returns a driver whose guests run in the simulation. Like QEMU processes they survive a graceful stop or a
 // crash of their host, in `survivors`. The next driver kills those that it has not adopted after one second.
-std::unique_ptr<hypervisor::Hypervisor> create_simulated_hypervisor(Scheduler& scheduler, const SimulatedHost& host,
+std::unique_ptr<hypervisor::Hypervisor> create_simulated_hypervisor(Scheduler& scheduler,
+                                                                    const SimulatedHost& host,
                                                                     Runtime& runtime, VmOracles& vms,
                                                                     SurvivingGuests& survivors);
 

@@ -14,8 +14,9 @@ class SimulatedLauncher {
   // Gives a starting daemon the memory that a crash has left, or else empty memory.
   void prepare_start(host::HostOptions& options);
 
-  // SIGKILL of the daemon, unless it is not running. Node::restart starts the next one. If the daemon's own code
-  // calls it, the rest of that event-loop iteration still runs, but reaches neither a socket nor a guest.
+  // SIGKILL of the daemon, unless it is not running. Node::restart starts the next one. If the daemon's own
+  // code calls it, the rest of that event-loop iteration still runs, but reaches neither a socket nor a
+  // guest.
   void crash_daemon();
   // Calls crash_daemon at the daemon's step_count-th store to the cache region from now on. 0 cancels that.
   void crash_after_steps(uint64_t step_count) { remaining_step_count_ = step_count; }
