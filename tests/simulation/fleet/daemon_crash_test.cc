@@ -299,7 +299,13 @@ TEST_P(HandoffCrashTest, HandoffCompletesOrAbortsAfterACrashAtEachStep) {
     }));
     host.get_launcher().crash_after_steps(0);
     if (!host.get_launcher().has_crashed()) {
-      missed_count += &fleet.find_owner() == &to ? 1 : 0;
+      if (&fleet.find_owner() != &to) {
+        // The source or the controller has not yet reconnected to the restarted daemon.
+        fleet.simulation.run_for(200ms);
+        --step_count;
+        continue;
+      }
+      ++missed_count;
       if (must_complete && outcome_counts[wire::MIGRATION_OUTCOME_COMPLETED] == 0) {
         // This handoff was shorter than the previous ones, so the crashes have skipped its last steps.
         step_count -= std::min<uint64_t>(step_count, 4);
