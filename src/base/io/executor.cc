@@ -53,11 +53,7 @@ void Executor::run_ready_tasks(size_t max_resume_count, TimePoint end_time) {
     expired.timed_out_ = true;
     expired.wake();
   }
-  for (size_t count = 0; count < max_resume_count && has_ready_tasks(); ++count) {
-    const bool is_high =
-        !high_priority_ready_.empty() && (ready_.empty() || last_priority_ == TaskPriority::kNormal);
-    last_priority_ = is_high ? TaskPriority::kHigh : TaskPriority::kNormal;
-    detail::List<Waiter>& queue = is_high ? high_priority_ready_ : ready_;
+  const auto resume_first_task = [this](detail::List<Waiter>& queue) {
     const Waiter& waiter = queue.front();
     queue.pop_front();
     running_root_ = waiter.root_;
@@ -65,6 +61,23 @@ void Executor::run_ready_tasks(size_t max_resume_count, TimePoint end_time) {
     waiter.handle_.resume();
     running_root_->is_running = false;
     TaskScope::delete_if_ended(std::exchange(running_root_, nullptr));
+  };
+  for (size_t count = 0; count < max_resume_count && has_ready_tasks(); ++count) {
+    if (!high_priority_ready_.empty() && (ready_.empty() || last_priority_ == TaskPriority::kNormal)) {
+      last_priority_ = TaskPriority::kHigh;
+      const TimePoint step_start_time = get_time();
+      resume_first_task(high_priority_ready_);
+      // The normal tasks get as much time. With one step each, long steps of high priority would starve them.
+      const TimePoint step_end_time = get_time();
+      const TimePoint share_end_time = step_end_time + (step_end_time - step_start_time);
+      while (!ready_.empty() && get_time() < share_end_time) {
+        last_priority_ = TaskPriority::kNormal;
+        resume_first_task(ready_);
+      }
+    } else {
+      last_priority_ = TaskPriority::kNormal;
+      resume_first_task(ready_);
+    }
     if (has_ready_tasks() && get_time() >= end_time) {
       break;
     }
