@@ -11,6 +11,7 @@
 #include "api/channel.h"
 #include "api/commands.h"
 #include "api/controller.grpc.pb.h"
+#include "api/controller_hint.h"
 #include "api/status.h"
 #include "base/uring/socket_address.h"
 #include "cli/client/volume_transfer.h"
@@ -44,7 +45,9 @@ class MockController : public v1::Controller::Service {
       ++frozen_probe_count;
     }
     wait_while_frozen(*context);
-    return is_leader ? Status::OK : Status(failure_code, "not the leader");
+    leader->mutable_controller_addresses()->Assign(known_addresses.begin(), known_addresses.end());
+    return is_leader ? Status::OK
+                     : Status(failure_code, "not the leader" + api::format_controller_hint(known_addresses));
   }
 
   Status GetCommand(ServerContext*, const v1::OperationRequest*, v1::Command* command) override {
@@ -127,6 +130,7 @@ class MockController : public v1::Controller::Service {
   std::atomic<int> chunk_count = 0;
   // The call with this number fails. If there is a successor, it becomes the leader at that moment.
   std::atomic<int> failing_call_number = 0;
+  std::vector<std::string> known_addresses;
   std::atomic<MockController*> successor = nullptr;
 
  private:
@@ -170,6 +174,24 @@ TEST_F(ApiClientTest, SendsACallOnlyToTheLeader) {
   EXPECT_TRUE(create_client()->call(kCreateDisk));
   EXPECT_EQ(standby_.call_count, 0);
   EXPECT_EQ(leader_.call_count, 1);
+}
+
+TEST_F(ApiClientTest, LearnsAnUnlistedLeaderFromAStandby) {
+  standby_.known_addresses = {standby_.get_address(), leader_.get_address()};
+  const auto client = require_success(ApiClient::create({.controller_addresses = {standby_.get_address()}}));
+  EXPECT_TRUE(client->call(kCreateDisk));
+  EXPECT_EQ(leader_.call_count, 1);
+}
+
+TEST_F(ApiClientTest, LearnsAnUnlistedSuccessorFromTheLeader) {
+  leader_.known_addresses = {standby_.get_address()};
+  const auto client = require_success(ApiClient::create({.controller_addresses = {leader_.get_address()}}));
+  EXPECT_TRUE(client->call(kCreateDisk));
+  leader_.known_addresses.clear();
+  leader_.is_leader = false;
+  standby_.is_leader = true;
+  EXPECT_TRUE(client->call(kCreateDisk));
+  EXPECT_EQ(standby_.call_count, 1);
 }
 
 TEST_F(ApiClientTest, DoesNotRepeatACallThatMayHaveTakenEffect) {

@@ -33,6 +33,21 @@ TEST_F(MetadataTest, LeaseIsInvalidBeforeItExpiresAndIsThenGivenUp) {
   EXPECT_LE(simulation.get_elapsed_time(), kMaxLeaseRenewalGap + store.delay);
 }
 
+// etcd's clock is slower here, as if it had extended the lease after an election.
+TEST_F(MetadataTest, LeaseThatEtcdHasKeptBecomesValidAgain) {
+  const Future<Error> loss;
+  const int64_t lease_id = simulation.run(store.grant_lease(1min)).value();
+  const LeaseKeeper lease(
+      [this](LeaseFunction function) -> Task<Result<>> { co_return co_await function(store); }, lease_id,
+      get_time(), loss);
+  store.is_available = false;
+  simulation.run_for(kLeaderLeaseDuration);
+  EXPECT_FALSE(lease.is_valid());
+  store.is_available = true;
+  EXPECT_TRUE(simulation.run_until([&] { return lease.is_valid(); }, 2s));
+  EXPECT_FALSE(loss.is_ready());
+}
+
 TEST_F(MetadataTest, DelayedDuplicateDoesNotOverwriteALaterTransaction) {
   store.lost_response_count = 2;
   ASSERT_OK(simulation.run(election.commit_as_leader({{"key", "old"}})));

@@ -150,6 +150,34 @@ TEST_F(EtcdStoreTest, FencesADeposedLeaderAndEndsLeases) {
   });
 }
 
+TEST_F(EtcdStoreTest, WatchMissesNoChangeWhenItsMemberIsKilled) {
+  run_test([&]() -> Task<> {
+    co_await find_etcd_leader(kMemberCount);
+    CO_ASSERT_OK_AND_ASSIGN(const auto watch, co_await store->watch_range("/data/", "/data0"));
+    RecordMap followed;
+    const auto commit_and_follow = [&](std::vector<Mutation> mutations, RecordMap expected) -> Task<> {
+      while (!co_await store->commit({"/absent", std::nullopt, mutations})) {
+        co_await sleep_for(100ms);
+      }
+      while (followed != expected) {
+        CO_ASSERT_OK_AND_ASSIGN(const auto changes, co_await watch->read_changes(get_time() + 1s));
+        for (const Mutation& change : changes) {
+          followed.erase(change.key);
+          if (change.value) {
+            followed[change.key] = *change.value;
+          }
+        }
+      }
+    };
+    co_await commit_and_follow({{"/data/a", "1"}, {"/data/b", ""}, {"/other", "2"}},
+                               {{"/data/a", "1"}, {"/data/b", ""}});
+    // The store leaves the first member only if that fails.
+    CO_ASSERT_OK(members[0]->send_signal(SIGKILL));
+    co_await commit_and_follow({{"/data/a", std::nullopt}, {"/data/c", "3"}},
+                               {{"/data/b", ""}, {"/data/c", "3"}});
+  });
+}
+
 TEST_F(EtcdStoreTest, KeepsCommittingWhileEachMemberInTurnIsFrozenAndTheLeaderIsKilled) {
   run_test([&]() -> Task<> {
     auto election = co_await elect_leader("a");

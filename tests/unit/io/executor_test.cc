@@ -20,6 +20,22 @@ class ExecutorTest : public testing::Test {
   TaskScope scope;
 };
 
+TEST_F(ExecutorTest, AlternatesBetweenThePrioritiesWhichSpawnedTasksInherit) {
+  const auto spawn_recorders = [this](int first_value) {
+    for (int value = first_value; value < first_value + 3; ++value) {
+      scope.spawn([this, value]() -> Task<> { co_return events.push_back(value); });
+    }
+  };
+  scope.spawn([&]() -> Task<> {
+    spawn_recorders(1);
+    set_task_priority(TaskPriority::kHigh);
+    spawn_recorders(11);
+    co_return;
+  });
+  simulation.run_for(1ms);
+  EXPECT_THAT(events, ElementsAre(11, 1, 12, 2, 13, 3));
+}
+
 TEST_F(ExecutorTest, RunsTimersByDeadlineThenBySubmissionOrder) {
   scope.spawn(record_after(2ms, 3));
   scope.spawn(record_after(1ms, 1));
