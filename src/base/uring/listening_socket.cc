@@ -14,6 +14,9 @@ namespace {
 
 constexpr int kUnixSendBufferSize = 1 << 20;
 constexpr Duration kAcceptRetryInterval = 50ms;
+// Each wait passes through the run queue. With one connection for each, the clients that an overloaded
+// process has lost would take minutes to reconnect.
+constexpr size_t kAcceptBatchSize = 128;
 constexpr char kListenerNamePrefix[] = "listener.";
 
 std::set<std::string>& get_retained_names() {
@@ -104,10 +107,14 @@ ListeningSocket::~ListeningSocket() {
 }
 
 // Polls and then calls accept4, because a cancelled IORING_OP_ACCEPT may already have taken a connection.
-Task<ConnectedSocket> ListeningSocket::accept(Ring& ring) const {
+Task<ConnectedSocket> ListeningSocket::accept(Ring& ring) {
   bool has_logged_failure = false;
   while (true) {
-    co_await ring.wait_until_readable(descriptor_);
+    if (remaining_batch_size_ == 0) {
+      co_await ring.wait_until_readable(descriptor_);
+      remaining_batch_size_ = kAcceptBatchSize;
+    }
+    --remaining_batch_size_;
     SocketAddress peer;
     const int number = accept4(descriptor_->get(), peer.as_sockaddr(), &peer.length, SOCK_CLOEXEC);
     const int error_number = errno;
@@ -118,6 +125,7 @@ Task<ConnectedSocket> ListeningSocket::accept(Ring& ring) const {
       }
       co_return {std::make_shared<Descriptor>(number), peer.is_unix() ? get_address() : peer.to_string()};
     }
+    remaining_batch_size_ = 0;
     if (error_number == EAGAIN || error_number == ECONNABORTED) {
       continue;
     }
