@@ -41,13 +41,18 @@ class ReportHistory {
   TimePoint resumption_time_ = TimePoint::min();
 };
 
-// Sleeps for `interval`, and after a stall of this process until every node has had time to report again: the
-// reports that were sent meanwhile are unread or have timed out.
+// Sleeps for `interval`. After a stall of this process, and for up to kMaxPostponement while its run queue is
+// long, sleeps until every node has had time to report again: their reports are unread or have timed out.
 inline Task<> wait_for_timeout_check(Duration interval) {
+  constexpr Duration kMaxQueueDelay = 250ms;
+  constexpr Duration kMaxPostponement = 60s;
   const TimePoint start_time = get_time();
   co_await sleep_for(interval);
-  if (get_time() > start_time + wire::kReportInterval) {
-    co_await sleep_for(ReportHistory::kMaxReportGap);
+  const TimePoint postponement_deadline = get_time() + kMaxPostponement;
+  for (bool is_delayed = get_time() > start_time + wire::kReportInterval; is_delayed;) {
+    const TimePoint wakeup_time = get_time() + ReportHistory::kMaxReportGap;
+    co_await sleep_until(wakeup_time);
+    is_delayed = get_time() > wakeup_time + kMaxQueueDelay && get_time() < postponement_deadline;
   }
 }
 

@@ -36,6 +36,33 @@ TEST_F(ExecutorTest, AlternatesBetweenThePrioritiesWhichSpawnedTasksInherit) {
   EXPECT_THAT(events, ElementsAre(11, 1, 12, 2, 13, 3));
 }
 
+TEST(ExecutorPriorityTest, NormalTasksRunAsLongAsTheLastStepOfHighPriority) {
+  struct SteppedClock final : Clock {
+    TimePoint get_time() const override { return time; }
+    TimePoint time;
+  } clock;
+  Executor executor(clock);
+  const Executor::Activation activation(executor);
+  std::vector<int> events;
+  TaskScope scope;
+  const auto spawn_recorders = [&](std::initializer_list<int> values, Duration duration) {
+    for (const int value : values) {
+      scope.spawn([&, value, duration]() -> Task<> {
+        clock.time += duration;
+        co_return events.push_back(value);
+      });
+    }
+  };
+  scope.spawn([&]() -> Task<> {
+    spawn_recorders({1, 2, 3, 4, 5}, 1ms);
+    set_task_priority(TaskPriority::kHigh);
+    spawn_recorders({11, 12}, 3ms);
+    co_return;
+  });
+  executor.run_ready_tasks(100);
+  EXPECT_THAT(events, ElementsAre(11, 1, 2, 3, 12, 4, 5));
+}
+
 TEST_F(ExecutorTest, RunsTimersByDeadlineThenBySubmissionOrder) {
   scope.spawn(record_after(2ms, 3));
   scope.spawn(record_after(1ms, 1));
