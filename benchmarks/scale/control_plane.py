@@ -1,4 +1,4 @@
-"""The controller's CPU time, failovers and query latencies in a large fleet, idle and in a wave of a tenth."""
+"""The controller's CPU time, failovers and query latencies in a large fleet, idle and in a wave."""
 import json
 import statistics
 import subprocess
@@ -27,7 +27,8 @@ def read_thread_seconds(pid: int) -> dict[str, float]:
 
 
 def get_busiest_thread_seconds(initial_seconds: dict[str, float], pid: int) -> float:
-    return max(seconds - initial_seconds.get(thread, 0) for thread, seconds in read_thread_seconds(pid).items())
+    final_seconds = read_thread_seconds(pid)
+    return max(seconds - initial_seconds.get(thread, 0) for thread, seconds in final_seconds.items())
 
 
 def time_query(cluster: StubCluster, *arguments: str) -> float:
@@ -84,8 +85,9 @@ def measure_wave(cluster: StubCluster, host_indexes: range, killed_leader: str |
     start_time = time.monotonic()
     result: dict[str, Any] = {}
     with ThreadPoolExecutor() as executor:
-        command = [*cluster.cli_command, "--json", "host", "drain", *(f"host-{index}" for index in host_indexes)]
-        drain = executor.submit(subprocess.run, command, capture_output=True)
+        host_names = [f"host-{index}" for index in host_indexes]
+        command = [*cluster.cli_command, "--json", "host", "drain", *host_names]
+        drain = executor.submit(lambda: subprocess.run(command, capture_output=True))
         if killed_leader:
             time.sleep(FAILOVER_DELAY_SECONDS)
             result |= replace_leader(cluster, killed_leader)
@@ -118,8 +120,9 @@ def measure_phase(cluster: StubCluster, phase: str, wave_host_indexes: range) ->
         result = replace_leader(cluster, killed_leader) if killed_leader else measure_idle_fleet(cluster)
     recorded_hosts = {vm["name"]: vm["host"] for vm in cluster.run_cli("vm", "list")["vms"]}
     result["stubs"] = cluster.take_stub_statistics()
+    host_indexes = result["stubs"].pop("host_indexes")
     result["misplaced_vm_count"] = sum(recorded_hosts[f"vm-{vm_index}"] != f"host-{host_index}"
-                                       for vm_index, host_index in enumerate(result["stubs"].pop("host_indexes")))
+                                       for vm_index, host_index in enumerate(host_indexes))
     if killed_leader:
         cluster.start_controller(killed_leader)
     return result | {key: cluster.count_controller_log_lines(text) - initial_counts[key]
@@ -137,6 +140,7 @@ def measure_control_plane(program_directory: Path, stub_program: Path, directory
         results = []
         for index, phase in enumerate(phases):
             wave_start = wave_size * sum(earlier.endswith("wave") for earlier in phases[:index])
-            results.append({"phase": phase} | measure_phase(cluster, phase, range(wave_start, wave_start + wave_size)))
+            host_indexes = range(wave_start, wave_start + wave_size)
+            results.append({"phase": phase} | measure_phase(cluster, phase, host_indexes))
             print(json.dumps(results[-1]), file=sys.stderr, flush=True)
     return {"phases": results}

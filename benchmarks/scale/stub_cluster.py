@@ -28,10 +28,11 @@ class StubCluster:
         self.cli_command = [str(program_directory / "handoff"), "--config", str(config_path)]
 
     def start_process(self, name: str, *command: object, has_pipes: bool = False) -> None:
+        # With autogroup scheduling, the processes of one session would share one part of a busy machine.
         with open(self.directory / f"{name}.log", "a") as log:
             self.processes[name] = subprocess.Popen(
                 list(map(str, command)), stdin=subprocess.PIPE if has_pipes else subprocess.DEVNULL,
-                stdout=subprocess.PIPE if has_pipes else log, stderr=log, text=True)
+                stdout=subprocess.PIPE if has_pipes else log, stderr=log, text=True, start_new_session=True)
 
     def kill_process(self, name: str) -> None:
         with self.processes.pop(name) as process:
