@@ -33,6 +33,7 @@ We expected the index to decide the stall. A test of 1 GiB showed that the kille
 
 The collapse runs on the population thread. It took 0.3 to 2.7 s for each GiB on this machine, so the benchmark's writer, at over 1 GiB/s, outran it: killed 2 s after writing 8 GiB, the process needed 324 ms to exit.
 The thread catches up later. A collapse on the event loop would close that gap, but would stall a destination's guests for milliseconds.
+Collapsing the whole backlog in one call took 17 s instead of 21 s for 4 GiB, in one run at a load average of 100 that polled every 2 s. That shows no gain, so it was not kept.
 
 ## Overwriting a dirty block
 

@@ -34,7 +34,10 @@ void SimulatedLauncher::crash_daemon() {
 }
 
 void SimulatedLauncher::record_step() {
-  if (remaining_step_count_ > 0 && is_daemon_executing() && --remaining_step_count_ == 0) {
+  if (remaining_step_count_ == 0 || !is_daemon_executing()) {
+    return;
+  }
+  if (--remaining_step_count_ == 0) {
     crash_daemon();
   }
 }

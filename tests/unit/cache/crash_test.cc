@@ -18,7 +18,7 @@ constexpr replication::VolumeGeometry kCrashGeometry{VolumeId(1), 64 * kMiB, 4 *
 // It crosses the boundary of the two logs, and has more blocks than the cache.
 constexpr ByteRange kCrashArea{4 * kMiB - 12 * kBlockSize, 24 * kBlockSize};
 constexpr uint64_t kCrashCacheSize = 16 * kBlockSize;
-constexpr Version kImageVersion = 1000000;
+constexpr Version kCrashImageVersion = 1000000;
 
 // One process of a host with one disk, which it recovers if `memory` has it.
 struct CacheProcess {
@@ -28,7 +28,7 @@ struct CacheProcess {
         host(node,
              {.capacity_bytes = cache_size, .max_dirty_age = 5ms, .memory_fd = memory.get_descriptor()}),
         recovered(take_group(host.pool, 1)) {
-    image.set_version({0, image.get_geometry().size}, kImageVersion);
+    image.set_version({0, image.get_geometry().size}, kCrashImageVersion);
     if (!recovered) {
       record = allocate_group_record(host.pool);
       disk.emplace(host, volume, base, 0, DiskMemory{.record = record->disks.data()});
@@ -59,7 +59,8 @@ struct CrashState {
 
 // For each sector of kCrashArea: the last acknowledged version, and that of a write in progress.
 struct AllowedVersions {
-  std::vector<Version> acknowledged = std::vector<Version>(kCrashArea.length / kSectorSize, kImageVersion);
+  std::vector<Version> acknowledged =
+      std::vector<Version>(kCrashArea.length / kSectorSize, kCrashImageVersion);
   std::vector<Version> pending = acknowledged;
 };
 
@@ -89,7 +90,7 @@ std::string find_violation(CacheProcess& process, const AllowedVersions& allowed
   }
   const std::vector<Version> versions = decode_sectors(kCrashArea.offset, data);
   for (size_t index = 0; index < versions.size(); ++index) {
-    if (process.volume.get_version(kCrashArea.offset + index * kSectorSize).value_or(kImageVersion) !=
+    if (process.volume.get_version(kCrashArea.offset + index * kSectorSize).value_or(kCrashImageVersion) !=
         versions[index]) {
       return fmt::format("storage differs from the read: index={}", index);
     }
@@ -198,7 +199,7 @@ class CacheRecoveryTest : public testing::Test {
   CacheRecoveryTest() {
     TestDisk& disk = *crashed.disk;
     EXPECT_OK(disk.write_version(kCleanRange, 4, /*force_unit_access=*/true));
-    EXPECT_THAT(disk.read_versions(kBaseRange), has_version(kImageVersion));
+    EXPECT_THAT(disk.read_versions(kBaseRange), has_version(kCrashImageVersion));
     disk.store.commit_control.hold_completions();
     EXPECT_OK(disk.run_task(disk.disk.write_zeroes(kZeroRange, false)));
     EXPECT_OK(disk.write_version(kDirtyRange, 5));
@@ -238,7 +239,7 @@ TEST_F(CacheRecoveryTest, ServesDirtyCleanAndZeroedRangesWithoutStorageReads) {
   EXPECT_THAT(process.disk->read_versions(kCleanRange), has_version(4));
   EXPECT_THAT(process.disk->read_versions({4 * kMiB - kBlockSize, 2 * kBlockSize}), has_version(0));
   EXPECT_THAT(process.disk->store.reads, testing::IsEmpty());
-  EXPECT_THAT(process.disk->read_versions(kBaseRange), has_version(kImageVersion));
+  EXPECT_THAT(process.disk->read_versions(kBaseRange), has_version(kCrashImageVersion));
   EXPECT_THAT(process.base->reads, testing::IsEmpty());
 
   process.simulation.run_for(100ms);
@@ -266,7 +267,7 @@ TEST_F(CacheRecoveryTest, RefusesADiskWhoseUncommittedStateIsDamaged) {
 
 TEST_F(CacheRecoveryTest, DiscardsOnlyTheBlockOfADamagedCleanDescriptor) {
   ASSERT_TRUE(recovers_with_word(find_block(kCleanRange).offset, kBaseRange.offset));
-  EXPECT_THAT(restarted->disk->read_versions(kBaseRange), has_version(kImageVersion));
+  EXPECT_THAT(restarted->disk->read_versions(kBaseRange), has_version(kCrashImageVersion));
   EXPECT_THAT(restarted->disk->read_versions(kCleanRange), has_version(4));
   EXPECT_THAT(restarted->disk->read_versions(kDirtyRange), has_version(5));
 }
