@@ -2,6 +2,7 @@
 
 #include "base/common/log.h"
 #include "base/io/combinators.h"
+#include "controller/catalog/catalog.h"
 #include "controller/placement/replica_placement.h"
 #include "controller/state/layouts.h"
 #include "protocol/limits.h"
@@ -346,6 +347,12 @@ void LogManager::adopt_membership(Log& log, const wire::Membership& membership) 
   if (set_membership(log, membership)) {
     log_warning("adopted a membership that the catalog did not record: log_id={} number={}", log.get_id(),
                 membership.number());
+    // If etcd is restored before a node has learned of a move, the old members may all be gone.
+    if (log.record.is_catalog() && context_.catalog.is_known_to_exist()) {
+      wire::CatalogWitness witness;
+      *witness.mutable_layout() = build_log_layout(inventory_, log.get_id());
+      context_.catalog.record_witness(witness);
+    }
     request_repair_(log.get_id());
   }
 }
