@@ -1,5 +1,6 @@
 """The controller's CPU time, failovers and query latencies in a large fleet, idle and in a wave."""
 import json
+import resource
 import statistics
 import subprocess
 import sys
@@ -19,6 +20,8 @@ QUERY_INTERVAL_SECONDS = 0.5
 IDLE_SECONDS = 30
 SETTLING_TIMEOUT_SECONDS = 120
 FAILOVER_DELAY_SECONDS = 2.5
+# One process has the listeners and connections of every stub host and storage shard.
+STUB_DESCRIPTORS_PER_HOST = 6
 
 
 def read_thread_seconds(pid: int) -> dict[str, float]:
@@ -131,6 +134,10 @@ def measure_phase(cluster: StubCluster, phase: str, wave_host_indexes: range) ->
 
 def measure_control_plane(program_directory: Path, stub_program: Path, directory: Path, host_count: int,
                           phases: list[str], has_aged_witnesses: bool) -> dict[str, Any]:
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if STUB_DESCRIPTORS_PER_HOST * host_count > descriptor_limit:
+        sys.exit(f"host_count={host_count} needs {STUB_DESCRIPTORS_PER_HOST * host_count} file descriptors, "
+                 f"but the hard limit is {descriptor_limit}")
     wave_size = host_count // 10
     with run_stub_cluster(program_directory, directory) as cluster:
         cluster.start_stubs(stub_program, f"--hosts={host_count}", f"--servers={max(3, wave_size)}",

@@ -121,6 +121,7 @@ std::array<size_t, 3> FleetModel::list_member_indexes(size_t log_index) const {
 
 std::vector<size_t> FleetModel::list_log_indexes(size_t vm_index) const {
   std::vector<size_t> indexes;
+  indexes.reserve(kLogsPerVm + kImageLogCount);
   for (size_t offset = 0; offset < kLogsPerVm + (is_clone(*this, vm_index) ? kImageLogCount : 0); ++offset) {
     indexes.push_back(offset + kLogsPerVm * (offset < kLogsPerVm ? vm_index : get_vm_count() - 1));
   }
