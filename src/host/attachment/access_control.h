@@ -71,7 +71,7 @@ class AccessControl {
 
   Future<bool> get_first_held_request() const { return first_request_held_; }
 
-  // Counts the requests that have been executed, with any result.
+  // Counts the requests that have been executed, with any result, except for fragments.
   uint64_t get_served_request_count() const {
     return std::transform_reduce(counters_.begin(), counters_.end(), uint64_t{0}, std::plus(),
                                  std::mem_fn(&DiskCounters::served_request_count));
@@ -174,7 +174,7 @@ class AccessControl {
     const auto confirmation = disks_->get_ownership().start_lease_confirmation();
     request.begin_wait(type.cause);
     auto result = co_await operation(*disks_->get_caches()[disk_index]);
-    ++counters_[disk_index].served_request_count;
+    counters_[disk_index].served_request_count += type.is_fragment ? 0 : 1;
     if (confirmation) {
       request.begin_wait(wire::IO_WAIT_CAUSE_LEASE);
       CO_RETURN_IF_ERROR(co_await disks_->get_ownership().wait_for_lease_confirmation(*confirmation));

@@ -1,5 +1,7 @@
 #include "host/attachment/exported_disk.h"
 
+#include "host/nbd/protocol.h"
+
 namespace handoff::attachment {
 
 using cache::CachedDisk;
@@ -63,8 +65,12 @@ Task<Result<>> ExportedDisk::write(uint64_t offset, Buffer data, bool force_unit
 
 Task<Result<>> ExportedDisk::write_zeroes(ByteRange range, bool force_unit_access) {
   force_unit_access |= access_.is_write_through();
-  // Any range costs one small record.
-  return run_limited_request({.name = "write_zeroes", .kind = RequestKind::kWrite}, kSectorSize,
+  // Any range costs one small record. But QEMU splits a guest's write of zeroes, which can have 2 GiB, into
+  // consecutive requests of kMaxPayloadSize, so saving it is faster than serving them.
+  const RequestType type{.name = "write_zeroes",
+                         .kind = RequestKind::kWrite,
+                         .is_fragment = range.length == nbd::kMaxPayloadSize};
+  return run_limited_request(type, type.is_fragment ? range.length : kSectorSize,
                              [=](CachedDisk& disk) { return disk.write_zeroes(range, force_unit_access); });
 }
 

@@ -15,6 +15,8 @@ struct RequestType {
   RequestKind kind = RequestKind::kRead;
   // What the request waits for once the cache has it.
   wire::IoWaitCause cause = wire::IO_WAIT_CAUSE_STORAGE;
+  // Further requests may continue the same request of the guest.
+  bool is_fragment = false;
 };
 
 // Times the guest requests of one group, and passes the slow ones to an observer. It reads no clock for a

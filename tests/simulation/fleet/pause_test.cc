@@ -363,6 +363,34 @@ TEST(PauseTest, SmallWritesAreSavedIfThatIsFasterThanFlushingThem) {
   EXPECT_OK(fleet.get_verdict());
 }
 
+// Each request of the guest becomes 64 NBD requests, so serving the queue would take 0.5 s.
+wire::MigrationStatus migrate_zeroing_guest(bool reports_stop_late) {
+  TestFleet fleet;
+  GuestOptions options = make_deep_queue_options(0, /*can_repeat_requests=*/true);
+  options.queue_depth = 256;
+  options.trailing_size = 2 * kGiB;
+  options.zeroing_size = 2 * kGiB - kSectorSize;
+  options.reports_stop_late = reports_stop_late;
+  options.precopy_duration = 200ms;
+  VmOracle& vm = fleet.create_vm(0, options);
+  wire::MigrationOptions migration_options;
+  migration_options.set_converge_timeout_ns(Duration(200ms).count());
+  const wire::MigrationStatus status = fleet.finish_migration(MigrationId(
+      fleet.run(fleet.start_migration(vm, fleet.destination.get_name(), migration_options)).value().id()));
+  vm.options.zeroing_size = 0;
+  vm.options.max_request_interval = 1h;
+  EXPECT_OK(fleet.get_verdict());
+  return status;
+}
+
+TEST(PauseTest, LargeWritesOfZeroesAreSaved) {
+  expect_short_pause(migrate_zeroing_guest(/*reports_stop_late=*/false));
+}
+
+TEST(PauseTest, LargeWritesOfZeroesThatCannotBeSavedAreRefusedWithoutAPause) {
+  expect_refusal_for_queue(migrate_zeroing_guest(/*reports_stop_late=*/true));
+}
+
 TEST(PauseTest, GuestThatWritesToManyDisksIsAdmitted) {
   TestFleet fleet({.storage = {.disk = {.sync_latency = 10ms}}});
   VmOracle& vm = fleet.create_vm(0, {.disk_count = 16,

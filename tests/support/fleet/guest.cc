@@ -149,6 +149,9 @@ Task<> Guest::repeat_cache_hit() {
 Task<> Guest::issue_random_request() {
   const GuestOptions& options = vm_.options;
   GuestDisk& disk = select_disk();
+  if (options.zeroing_size > 0) {
+    return disk.write_split_zeroes({vm_.get_disk_size() - options.zeroing_size, options.zeroing_size});
+  }
   const ByteRange range = select_range();
   if (scheduler_.generate_bool(options.flush_share)) {
     return disk.flush();

@@ -4,11 +4,14 @@
 
 #include "base/common/scope_exit.h"
 #include "host/nbd/client.h"
+#include "host/nbd/protocol.h"
 
 namespace handoff::sim {
 namespace {
 
 constexpr Duration kReconnectInterval = 100ms;
+// QEMU's time for each of 16 concurrent NBD requests.
+constexpr Duration kFragmentInterval = 500us;
 
 }  // namespace
 
@@ -89,6 +92,17 @@ Task<> GuestDisk::write(ByteRange range, bool is_discard, bool force_unit_access
       })) {
     oracle_.complete_write(request, force_unit_access);
   }
+}
+
+Task<> GuestDisk::write_split_zeroes(ByteRange range) {
+  std::ignore = co_await run_request([range](BlockDevice& device) -> Task<Result<>> {
+    for (uint64_t offset = range.offset; offset < range.end(); offset += nbd::kMaxPayloadSize) {
+      const ByteRange fragment{offset, std::min<uint64_t>(nbd::kMaxPayloadSize, range.end() - offset)};
+      CO_RETURN_IF_ERROR(co_await device.write_zeroes(fragment, /*force_unit_access=*/false));
+      co_await sleep_for(kFragmentInterval);
+    }
+    co_return {};
+  });
 }
 
 Task<> GuestDisk::flush() {

@@ -24,6 +24,8 @@ class GuestDisk {
   Task<> read_block_status(ByteRange range);
   // Does nothing if `range` overlaps a write in flight.
   Task<> write(ByteRange range, bool is_discard, bool force_unit_access);
+  // For a range that the guest never reads.
+  Task<> write_split_zeroes(ByteRange range);
   Task<> flush();
   // For an incoming copy, whose reads may be stale.
   Task<> read_unchecked(ByteRange range);

@@ -41,6 +41,9 @@ struct GuestOptions {
   // Of the writes.
   double discard_share = 0.05;
   double fua_share = 0.05;
+  // If nonzero, each request is a write of this many zeroes after the last region, which trailing_size must
+  // hold. Like QEMU, the guest splits it into consecutive NBD requests.
+  uint64_t zeroing_size = 0;
   // A copy that does not run also reads: an incoming one fills its cache early, and a stopped one shows
   // whether its host still serves it.
   bool reads_while_stopped = true;
@@ -54,7 +57,8 @@ struct GuestOptions {
   Duration request_save_duration = 400us;
   // Until it stops, a guest that can repeat requests needs this long for each, one at a time.
   Duration submission_duration{};
-  // Like a QEMU with ioeventfd, the hypervisor reports the stop only once the queued requests have completed.
+  // Like a QEMU with ioeventfd and without a trace, the hypervisor reports the stop only once the queued
+  // requests have completed.
   bool reports_stop_late = false;
   // From the call of resume until an incoming copy runs.
   Duration incoming_resume_duration{};
