@@ -270,7 +270,7 @@ std::string Admission::find_pause_blocking_reason(Duration budget, std::optional
         format_duration(queue->duration), format_duration(pause_deadline_),
         queue->can_be_saved || attachment_.get_vm_spec()->qemu().has_domain()
             ? ""
-            : ", or stop and start the VM without ioeventfd, which keeps QEMU from saving them",
+            : ", or stop and start the VM with a QEMU that has the trace backend 'log', to save them",
         queue->request_count);
   }
   const Duration round_trip_time = cache_sender_.get_round_trip_time();

@@ -34,11 +34,11 @@ def test_the_requests_of_a_deep_queue_are_repeated_after_the_pause(make_cluster,
     guest.assert_file_system_is_clean()
 
 
-def test_a_deep_queue_in_an_earlier_releases_qemu_is_refused_without_a_pause(make_cluster, tmp_path):
-    """Earlier releases started QEMU with ioeventfd."""
-    program = tmp_path / "qemu-with-ioeventfd"
+def test_a_deep_queue_in_a_qemu_without_a_trace_is_refused_without_a_pause(make_cluster, tmp_path):
+    """Such a QEMU was started by version 0.1, or lacks the trace backend log."""
+    program = tmp_path / "qemu-without-trace"
     program.write_text(f"""#!/bin/bash
-exec {write_qemu_program(tmp_path / "qemu", 10)} "${{@//'"ioeventfd":false'/'"ioeventfd":true'}}"
+exec {write_qemu_program(tmp_path / "qemu", 10)} "${{@//vm_state_notify/qemu_system_shutdown_request}}"
 """)
     program.chmod(0o755)
     guest = start_deep_queue_guest(make_cluster, program)

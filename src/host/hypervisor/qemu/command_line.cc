@@ -42,14 +42,12 @@ void add_disk(Arguments& arguments, const hypervisor::DiskAttachment& disk, size
                           {"discard", "unmap"},
                           {"reconnect-delay", kReconnectDelay.count()}}));
   // QEMU repeats a failed write or flush, and a read that failed with ENOSPC. The guest sees no error.
-  // With ioeventfd, QEMU would wait for the guest's requests before it reports a stop, and would need time in
-  // the pause for each queue, of which a disk has one per vCPU. The property is not part of the device state.
+  // Version 0.2.0 turned ioeventfd off. The property is not part of the device state.
   add_option(arguments, "-device",
              format_json({{"driver", "virtio-blk-pci"},
                           {"drive", node_name},
                           {"serial", has_serial ? wire::make_disk_serial(disk.disk_name) : ""},
                           {"bootindex", disk_index + 1},
-                          {"ioeventfd", false},
                           {"werror", "stop"},
                           {"rerror", "enospc"}}));
 }

@@ -17,8 +17,9 @@ namespace handoff::qemu {
 namespace {
 
 constexpr off_t kLogTailSize = 400;
+constexpr std::string_view kShutdownTracePrefix = "qemu_system_shutdown_request reason=";
 // QEMU's ShutdownCause guest-shutdown.
-constexpr std::string_view kPowerOffTrace = "qemu_system_shutdown_request reason=6";
+constexpr std::string_view kPowerOffReason = "6";
 constexpr char kRecordName[] = "/process";
 constexpr char kUnsupervisedName[] = "/unsupervised";
 
@@ -37,6 +38,18 @@ Result<> create_own_file(const std::string& path, const std::string& contents) {
 }
 
 }  // namespace
+
+std::string read_cached_tail(const uring::Descriptor& file) {
+  const off_t offset = std::max<off_t>(lseek(file.get(), 0, SEEK_END) - kLogTailSize, 0);
+  std::string text(kLogTailSize, '\0');
+  const iovec buffer{text.data(), text.size()};
+  ssize_t size = preadv2(file.get(), &buffer, 1, offset, RWF_NOWAIT);
+  if (size < 0 && errno == EOPNOTSUPP) {
+    size = preadv(file.get(), &buffer, 1, offset);
+  }
+  text.resize(std::max<ssize_t>(size, 0));
+  return text;
+}
 
 Result<> InstanceDirectory::record_process(pid_t pid) const {
   ASSIGN_OR_RETURN(const auto process, uring::ProcessHandle::open(pid));
@@ -80,23 +93,20 @@ Result<uring::ProcessHandle> InstanceDirectory::find_process() const {
 
 std::string InstanceDirectory::read_log_tail() const {
   const uring::Descriptor log(open(get_log_path().c_str(), O_RDONLY | O_CLOEXEC | O_NOATIME));
-  const off_t offset = std::max<off_t>(lseek(log.get(), 0, SEEK_END) - kLogTailSize, 0);
-  std::string text(kLogTailSize, '\0');
-  const iovec buffer{text.data(), text.size()};
-  ssize_t size = preadv2(log.get(), &buffer, 1, offset, RWF_NOWAIT);
-  if (size < 0 && errno == EOPNOTSUPP) {
-    size = preadv(log.get(), &buffer, 1, offset);
-  }
-  text.resize(std::max<ssize_t>(size, 0));
+  std::string text = read_cached_tail(log);
   std::ranges::replace_if(text, std::not_fn(absl::ascii_isprint), ' ');
   absl::RemoveExtraAsciiWhitespace(&text);
   return text;
 }
 
 bool InstanceDirectory::has_guest_powered_off() const {
-  std::string first_line;
-  std::getline(std::ifstream(get_shutdown_trace_path()), first_line);
-  return first_line.ends_with(kPowerOffTrace);
+  std::ifstream trace(get_trace_path());
+  for (std::string line; std::getline(trace, line);) {
+    if (const size_t offset = line.find(kShutdownTracePrefix); offset != std::string::npos) {
+      return line.substr(offset + kShutdownTracePrefix.size()) == kPowerOffReason;
+    }
+  }
+  return false;
 }
 
 void InstanceDirectory::kill_process() const {

@@ -3,8 +3,12 @@
 #include <string>
 
 #include "base/process/process_handle.h"
+#include "base/uring/descriptor.h"
 
 namespace handoff::qemu {
+
+// Returns the last few lines of a file. It waits for no device, so old contents may be missing.
+std::string read_cached_tail(const uring::Descriptor& file);
 
 // The private directory with the sockets and files of one QEMU process.
 struct InstanceDirectory {
@@ -21,7 +25,7 @@ struct InstanceDirectory {
   std::string get_log_path() const { return path + "/log"; }
   // Only under libvirt, which ends QEMU at a power-off.
   std::string get_console_log_path() const { return path + "/console"; }
-  std::string get_shutdown_trace_path() const { return path + "/shutdown"; }
+  std::string get_trace_path() const { return path + "/shutdown"; }
 
   // Makes find_process return a QEMU that was started without a PID file in this directory.
   Result<> record_process(pid_t pid) const;
@@ -34,7 +38,7 @@ struct InstanceDirectory {
   Result<uring::ProcessHandle> find_process() const;
   // Returns the end of the log as one line. It waits for no device, so old output may be missing.
   std::string read_log_tail() const;
-  // Returns whether the shutdown trace shows that the guest powered itself off. It blocks.
+  // Returns whether the trace shows that the guest powered itself off. It blocks.
   bool has_guest_powered_off() const;
   void kill_process() const;
   // A QEMU that has not yet locked the PID file exits, because it cannot create its files.

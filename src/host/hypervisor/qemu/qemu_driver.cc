@@ -238,21 +238,24 @@ class QemuDriver final : public hypervisor::Hypervisor {
 
   Task<Result<>> start_process(Process& process, const VmConfig& config, bool is_incoming) const {
     CO_RETURN_IF_ERROR(validate_spec(config.spec));
-    std::vector<uring::SharedDescriptor> taps;
+    std::vector<uring::SharedDescriptor> inherited_descriptors;
     std::vector<int> tap_descriptors;
     for (const wire::NetworkDevice& device : config.spec.qemu().network_devices()) {
       auto tap =
           co_await open_tap_device(context_.options.bridge_helper, device.bridge(), process.get_directory());
       bridge_probe_.record_join(device.bridge(), tap.has_value());
       CO_RETURN_IF_ERROR(tap);
-      tap_descriptors.push_back(taps.emplace_back(std::move(*tap))->get());
+      tap_descriptors.push_back(inherited_descriptors.emplace_back(std::move(*tap))->get());
     }
     const auto make_arguments = [=, options = context_.options, directory = process.get_directory()] {
       return make_command_line(options, config, directory, is_incoming, tap_descriptors);
     };
     CO_ASSIGN_OR_RETURN(auto arguments, co_await uring::call_on_worker(make_arguments));
+    CO_ASSIGN_OR_RETURN(const uring::SharedDescriptor trace_file, create_anonymous_trace_file());
+    std::ranges::move(make_trace_arguments(get_inherited_path(*trace_file)), std::back_inserter(arguments));
+    inherited_descriptors.push_back(trace_file);
     add_user_switch(context_.user, arguments);
-    co_return co_await process.start(std::move(arguments), std::move(taps));
+    co_return co_await process.start(std::move(arguments), std::move(inherited_descriptors));
   }
 
   static Task<Result<uring::ConnectedSocket>> connect_to_process(Process& process) {

@@ -106,6 +106,7 @@ class QemuVm : public hypervisor::VirtualMachine {
   uint32_t get_max_channel_count() const;
   Task<Result<>> prepare_guest_for_copy();
   Task<Result<std::string>> copy_memory_and_state(Future<TimePoint> stop_time);
+  Task<> detect_traced_stop();
   Task<Result<>> resume_outgoing();
   Task<Result<>> abort_migration(AbortOptions options);
   Task<Result<>> wait_for_migration_end(bool is_external);
@@ -125,6 +126,7 @@ class QemuVm : public hypervisor::VirtualMachine {
   Task<Result<>> ensure_guest_runs(bool should_keep_pause);
   Task<Result<>> send_cont(uint64_t previous_cont_count, Duration timeout);
   Task<Result<>> restore_pause();
+  bool is_guest_running(Duration response_delay) const;
   Task<> interrupt_blocking_requests(Duration min_delay);
   Task<> retry_failed_requests();
 
@@ -136,7 +138,8 @@ class QemuVm : public hypervisor::VirtualMachine {
   Console console_{monitor_, !config_.spec.qemu().has_domain()};
   ConditionMonitor condition_{monitor_, process_->get_directory()};
   ResponseProbe response_probe_{monitor_, guest_network_, config_.spec.qemu().uses_libvirt()};
-  QueueProbe queue_probe_{monitor_, config_};
+  RunStateTrace trace_{process_->get_pid()};
+  QueueProbe queue_probe_{monitor_, trace_, config_};
   // The latest result of check_network after which QEMU has answered.
   Result<> network_check_;
   MemoryMeter meter_;
@@ -180,7 +183,8 @@ class QemuVm : public hypervisor::VirtualMachine {
   uint64_t cont_count_ = 0;
   // The value of stop_count_ when the guest was last known to run.
   std::optional<uint64_t> running_stop_count_;
-  // Until then, the guest of a QEMU with ioeventfd is assumed to run unless it has reported a stop.
+  // Until then, the guest of a QEMU with ioeventfd and without a trace is assumed to run unless it has
+  // reported a stop.
   TimePoint resume_grace_end_time_ = TimePoint::min();
   // Set if a failed request may have stopped the guest.
   Future<bool> request_failed_;

@@ -163,6 +163,9 @@ Task<Result<std::string>> QemuVm::copy_memory_and_state(Future<TimePoint> stop_t
     co_await transfer_->wait_until_active();
     co_await interrupt_blocking_requests(transfer_->get_pause_deadline());
   });
+  if (trace_.read_run_state() == TracedRunState::kRunning) {
+    scope.spawn(detect_traced_stop());
+  }
   const uint64_t previous_interrupt_count = interrupt_count_;
   const Result<> copied =
       co_await transfer_->copy_memory(stop_time, kResponseTimeout + 2 * estimate_freeze(config_.spec));
@@ -179,6 +182,16 @@ Task<Result<std::string>> QemuVm::copy_memory_and_state(Future<TimePoint> stop_t
   state.set_qemu_version(format_version());
   state.mutable_write_through_disks()->Assign(node_names.begin(), node_names.end());
   co_return state.SerializeAsString();
+}
+
+// The event STOP comes first unless the guest has queued requests.
+Task<> QemuVm::detect_traced_stop() {
+  while (!transfer_->has_stopped_guest()) {
+    if (trace_.read_run_state() == TracedRunState::kStopped) {
+      transfer_->record_stop(get_time());
+    }
+    co_await sleep_for(kStatusPollInterval);
+  }
 }
 
 Task<Result<>> QemuVm::send_final_memory() {

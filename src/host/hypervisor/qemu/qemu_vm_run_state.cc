@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kInterruptInterval = 1ms;
 // Covers the repetition of a deep queue, and the BLOCK_IO_ERROR event that QEMU 10 sends up to 1 s late.
 constexpr Duration kResumeGracePeriod = 1500ms;
+// Bounds a stop that QEMU could not write to the trace.
+constexpr Duration kMaxTrustedTraceDelay = kResumeGracePeriod;
 constexpr Duration kRequestRetryInterval = 100ms;
 
 }  // namespace
@@ -64,6 +66,21 @@ Task<Result<>> QemuVm::restore_pause() {
   co_return co_await run_command("stop", Json::object(), kNoCommandTimeout);
 }
 
+// response_delay is the time for which QEMU has answered no command.
+bool QemuVm::is_guest_running(Duration response_delay) const {
+  if (running_stop_count_ != stop_count_) {
+    return false;
+  }
+  if (queue_probe_.reports_stop_first()) {
+    return true;
+  }
+  if (const TracedRunState state = trace_.read_run_state(); state != TracedRunState::kUnknown) {
+    return state == TracedRunState::kRunning && response_delay < kMaxTrustedTraceDelay;
+  }
+  // A stop then shows only as a delay, but one directly after a resume is unlikely.
+  return get_time() < resume_grace_end_time_;
+}
+
 // Whenever QEMU stops the guest, it waits for the disks' requests, flushes, and answers no command until
 // then. If storage is stalled, only error replies let the guest continue. An error reply stops a guest that
 // runs, whose QEMU may be slow to answer for other reasons, such as the requests that it repeats.
@@ -74,10 +91,7 @@ Task<> QemuVm::interrupt_blocking_requests(Duration min_delay) {
     if (delay >= min_delay && interruptions_ && !abort_.empty() && !interruptions_->start_time) {
       interruptions_->start_time = get_time() - delay;
     }
-    // With ioeventfd, a stop shows only as a delay, but one directly after a resume is unlikely.
-    const bool is_guest_running = running_stop_count_ == stop_count_ &&
-                                  (queue_probe_.reports_stop_first() || get_time() < resume_grace_end_time_);
-    if (delay >= min_delay && (!is_guest_running || is_cleanup_pending_) && can_interrupt_requests()) {
+    if (delay >= min_delay && (!is_guest_running(delay) || is_cleanup_pending_) && can_interrupt_requests()) {
       // The failed requests stop the guest.
       resume_grace_end_time_ = TimePoint::min();
       has_interrupted_requests_ = true;

@@ -8,7 +8,8 @@ Task<hypervisor::RequestQueue> QueueProbe::query_queue() {
   if (device_paths_.empty()) {
     co_await find_devices();
   }
-  hypervisor::RequestQueue queue{.can_be_saved = !has_ioeventfd_};
+  hypervisor::RequestQueue queue{.can_be_saved =
+                                     !has_ioeventfd_ || trace_.read_run_state() != TracedRunState::kUnknown};
   for (const auto& [disk_index, path] : std::map(device_paths_)) {
     // A disk has one queue for each vCPU.
     for (uint32_t queue_index = 0; queue_index < config_.spec.vcpu_count(); ++queue_index) {

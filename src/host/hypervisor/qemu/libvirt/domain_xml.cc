@@ -221,7 +221,6 @@ Result<std::string> rewrite_domain_xml(const std::string& xml, const hypervisor:
                         quote_text(disk_name), config.spec.name());
     }
     set_source(source.node(), *disk);
-    // ioeventfd stays on, unlike in add_disk. Without it, QEMU 7.2 aborts at the pivot of a block copy.
     if (const xml_node driver = source.parent().child("driver"); driver.attribute("error_policy").empty()) {
       set_attributes(driver, {{"error_policy", "stop"}});
     }

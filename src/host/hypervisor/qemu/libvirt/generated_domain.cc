@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "host/hypervisor/qemu/command_line.h"
+#include "host/hypervisor/qemu/run_state_trace.h"
 #include "host/hypervisor/qemu/vm_spec.h"
 
 namespace handoff::qemu {
@@ -62,8 +63,8 @@ Result<std::string> make_domain_xml(const hypervisor::VmConfig& config, const In
   std::ranges::move(make_memory_override(spec), std::back_inserter(arguments));
   // Preserves a power-off that happens while handoff-host restarts. QEMU rejects a log path with '%'.
   if (directory.path.find('%') == std::string::npos) {
-    arguments.insert(arguments.end(),
-                     {"-trace", "qemu_system_shutdown_request", "-D", directory.get_shutdown_trace_path()});
+    arguments.insert(arguments.end(), {"-trace", "qemu_system_shutdown_request"});
+    std::ranges::move(make_trace_arguments(directory.get_trace_path()), std::back_inserter(arguments));
   }
   std::string argument_elements;
   for (const std::string& argument : arguments) {

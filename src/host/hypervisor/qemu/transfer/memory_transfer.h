@@ -38,13 +38,14 @@ class MemoryTransfer {
   Task<bool> wait_for_final_pass() const { return final_pass_started_.wait(); }
 
   void handle_event(const Json& event);
+  // Precondition: !has_stopped_guest().
+  void record_stop(TimePoint event_time);
   // Makes an external migration fail, unless it has completed or has no channel that QEMU can shut down.
   void yank_channels();
 
  private:
   Task<> measure_freezes();
   void record_interruption(Duration duration) const;
-  void record_stop(TimePoint event_time);
   bool may_stream_freeze_guest() const;
   Task<> control_read_ahead();
   Task<> start_final_pass();
