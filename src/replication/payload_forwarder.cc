@@ -101,8 +101,9 @@ Task<> PayloadForwarder::wait_for_window(TransferIterator transfer) {
   const auto flow =
       is_bulk ? storage_client::kForwardingFlow : storage_client::get_append_flow(transfer->channel);
   const LinkPriority* const priority = is_bulk ? replicas_.get_context().link_priority : nullptr;
+  flow::Window& window = shard.get_flow_control().get_window(flow);
   while (true) {
-    if (auto permit = co_await shard.get_flow_control().get_window(flow).acquire(transfer->size);
+    if (auto permit = co_await window.acquire(transfer->size, replicas_.get_log_id());
         priority == nullptr || !priority->has_urgent_transfer(get_time())) {
       transfer->is_sent = true;
       transfer_tasks_.spawn(run_transfer(transfer, shard.start_transfer(flow, std::move(permit))));

@@ -198,7 +198,8 @@ void ReplicaSender::cancel_wait_for_window() {
 }
 
 Task<> ReplicaSender::wait_for_window(Channel channel, uint64_t cost) {
-  std::optional<flow::Window::Permit> permit = co_await get_flow_window(channel).acquire(cost);
+  std::optional<flow::Window::Permit> permit =
+      co_await get_flow_window(channel).acquire(cost, replicas_.get_log_id());
   awaited_channel_.reset();
   if (const std::optional<Batch> batch = plan_batch(); batch && batch->get_channel() == channel) {
     permit->set_size(batch->cost);

@@ -8,6 +8,10 @@
 
 namespace handoff::storage_client {
 
+// Above this network delay, the guest flows of a pool share one queue budget. Scheduling delays stay below
+// it.
+constexpr Duration kMaxUnsharedFlushDelay = flow::kSlowReplicaLatency / 2;
+
 Channel get_channel(wire::TrafficClass traffic_class) {
   switch (traffic_class) {
     case wire::TRAFFIC_CLASS_SWITCHOVER:
@@ -62,6 +66,8 @@ void FlowControl::Transfer::complete(const wire::FlowFeedback& feedback) {
   path.shard_flow_count_ = feedback.flow_count();
   if (flow_ >= kBulkFlow) {
     path.update_shares(flow_, is_window_used());
+  } else if (flow_ == kGuestFlow) {
+    path.update_guest_share(is_window_used());
   }
   const Duration shard_queueing_delay = std::chrono::microseconds(feedback.queue_us());
   const Duration network_time = std::max<Duration>(latency - service_time - shard_queueing_delay, 0s);
@@ -171,6 +177,17 @@ void FlowControl::update_shares(Flow flow, bool is_window_used) {
   const double server_flow_count = shard_flow_count_ * shard_count_ / pool_.weight;
   get_window(flow).set_share(
       1 / std::max<double>({1, static_cast<double>(pool_.flows.count_flows(get_time())), server_flow_count}));
+}
+
+// Flushes that saturate the host's link would otherwise keep one budget queued for each path, behind which a
+// small flush waits.
+void FlowControl::update_guest_share(bool is_window_used) {
+  if (is_window_used) {
+    pool_.guest_flows.record_flow(path_id_, get_time());
+  }
+  const size_t flow_count =
+      network_delay_ > kMaxUnsharedFlushDelay ? pool_.guest_flows.count_flows(get_time()) : 1;
+  get_window(kGuestFlow).set_share(1 / static_cast<double>(flow_count));
 }
 
 }  // namespace handoff::storage_client

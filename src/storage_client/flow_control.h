@@ -24,6 +24,8 @@ constexpr Flow get_append_flow(Channel channel) { return static_cast<Flow>(chann
 struct PoolLoad {
   // The bulk flows that share the host's link.
   flow::FlowCounter flows;
+  // The same for guests' flushes.
+  flow::FlowCounter guest_flows;
   LinkMeter link;
   // The same for the copies that servers have forwarded, and the time of the last one.
   LinkMeter forwarder_links;
@@ -95,6 +97,7 @@ class FlowControl {
 
   bool is_active(Flow flow) const;
   void update_shares(Flow flow, bool is_window_used);
+  void update_guest_share(bool is_window_used);
 
   PoolLoad& pool_;
   const uint64_t path_id_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <span>
 
+#include "base/common/scope_exit.h"
+
 namespace handoff::flow {
 namespace {
 
@@ -46,12 +48,28 @@ void Window::Permit::complete(Duration service_time, Duration reported_delay) {
   std::exchange(window_, nullptr)->release_bytes(size_);
 }
 
-Task<Window::Permit> Window::acquire(uint64_t size) {
-  const Semaphore::Permit head = co_await queue_.acquire();
-  // The clock is read before has_capacity reads it, so that a pause that ends in between keeps its timer.
-  for (TimePoint now = get_time(); !has_capacity(size); now = get_time()) {
-    co_await released_.wait_until(now < resume_time_ ? resume_time_ : kNoDeadline);
+Task<Window::Permit> Window::acquire(uint64_t size, uint64_t sender_id) {
+  if (std::optional<Permit> permit = try_acquire(size)) {
+    co_return std::move(*permit);
   }
+  Sender& sender = senders_[sender_id];
+  ++sender.waiter_count;
+  sender.last_finish_tag = std::max(sender.last_finish_tag, admitted_finish_tag_) + size;
+  Condition state_changed;
+  const auto waiter = waiters_.emplace(sender.last_finish_tag, &state_changed);
+  const ScopeExit remove_waiter([&] {
+    if (--sender.waiter_count == 0) {
+      senders_.erase(sender_id);
+    }
+    waiters_.erase(waiter);
+    notify_first_waiter();
+  });
+  // The clock is read before has_capacity reads it, so that a pause that ends in between keeps its timer.
+  for (TimePoint now = get_time(); waiter != waiters_.begin() || !has_capacity(size); now = get_time()) {
+    const bool awaits_pause = waiter == waiters_.begin() && now < resume_time_;
+    co_await state_changed.wait_until(awaits_pause ? resume_time_ : kNoDeadline);
+  }
+  admitted_finish_tag_ = waiter->first;
   co_return Permit(*this, size);
 }
 
@@ -92,7 +110,13 @@ Duration Window::get_pause(uint64_t size) const {
 
 void Window::release_bytes(uint64_t size) {
   in_flight_bytes_ -= size;
-  released_.notify_all();
+  notify_first_waiter();
+}
+
+void Window::notify_first_waiter() {
+  if (!waiters_.empty()) {
+    waiters_.begin()->second->notify_all();
+  }
 }
 
 Duration Window::filter_jitter(Duration queueing_delay) {

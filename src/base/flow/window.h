@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 
 #include "base/flow/constants.h"
@@ -53,8 +54,9 @@ class Window {
                   uint64_t initial_size = kMinTransferSize)
       : share_(share), target_delay_(target_delay), initial_size_(static_cast<double>(initial_size)) {}
 
-  // Callers proceed in arrival order.
-  Task<Permit> acquire(uint64_t size);
+  // The callers of one sender_id proceed in arrival order. Different senders get equal shares of the bytes
+  // (self-clocked fair queueing), so a small transfer does not wait for the backlog of another sender.
+  Task<Permit> acquire(uint64_t size, uint64_t sender_id = 0);
   // Returns nullopt if `acquire` would wait.
   std::optional<Permit> try_acquire(uint64_t size);
 
@@ -67,7 +69,7 @@ class Window {
   uint64_t get_transfer_size() const;
   uint64_t get_size() const { return static_cast<uint64_t>(size_); }
   uint64_t get_in_flight_bytes() const { return in_flight_bytes_; }
-  bool has_waiters() const { return queue_.get_available_count() == 0; }
+  bool has_waiters() const { return !waiters_.empty(); }
   // The latency without queueing and service time. 0 until the first sample.
   Duration get_base_delay() const;
   // Moving averages over the completed transfers.
@@ -75,7 +77,14 @@ class Window {
   Duration get_service_time() const { return service_time_; }
 
  private:
+  // A sender that has waiters.
+  struct Sender {
+    size_t waiter_count = 0;
+    uint64_t last_finish_tag = 0;
+  };
+
   bool has_capacity(uint64_t size) const;
+  void notify_first_waiter();
   // The latency of a transfer while the queueing delay is at the target.
   Duration get_target_latency() const;
   // The pause after a transfer of `size`; 0 if it fits into the window.
@@ -101,8 +110,10 @@ class Window {
   Duration base_delay_ = Duration::max();
   Duration previous_base_delay_ = Duration::max();
   TimePoint base_period_end_time_ = TimePoint::min();
-  Semaphore queue_{1};
-  Condition released_;
+  // By finish tag: the bytes that each backlogged sender will have sent at the end of the transfer.
+  std::multimap<uint64_t, Condition*> waiters_;
+  std::map<uint64_t, Sender> senders_;
+  uint64_t admitted_finish_tag_ = 0;
 };
 
 }  // namespace handoff::flow

@@ -169,6 +169,34 @@ TEST(ForwardingTest, EveryLargeFlushIsForwardedOverASlowLink) {
   }
 }
 
+// Eight logs have 8 MiB each to flush, which takes the link 5 s. A small flush waits only for the bytes in
+// flight on six paths.
+TEST(ForwardingTest, SmallFlushDoesNotWaitForTheFlushesOfOtherLogs) {
+  constexpr size_t kBusyLogCount = 8;
+  sim::Simulation simulation;
+  sim::SimulatedStorage storage(simulation);
+  Host host(simulation.add_node("host", {.network_bytes_per_second = 12 * kMiB}));
+  host.open_group(storage.create_group(1, {.log_count = kBusyLogCount + 1}));
+  ASSERT_OK(host.run(host.group->acquire_ownership(wire::OPEN_MODE_ACQUIRE)));
+  VolumeStore& disk = host.group->get_disk(0);
+  host.node.call([&] {
+    disk.set_flush_route(PayloadRoute::kForwarded);
+    for (uint64_t offset = 0; offset < kBusyLogCount * 8 * kMiB; offset += flow::kMinTransferSize) {
+      const uint64_t block_index =
+          kBlocksPerSegment + offset / kBlockSize % (kBusyLogCount * kBlocksPerSegment);
+      append_blocks(disk, block_index, 1, wire::TRAFFIC_CLASS_GUEST, flow::kMinTransferSize / kBlockSize);
+    }
+    disk.set_flush_route(PayloadRoute::kFanOut);
+  });
+  simulation.run_for(2s);
+
+  for (uint64_t version = 1; version <= 5; ++version) {
+    const Duration start_time = simulation.get_elapsed_time();
+    ASSERT_OK(host.write_block(0, version));
+    EXPECT_LT(to_milliseconds(simulation.get_elapsed_time() - start_time), 250) << "version=" << version;
+  }
+}
+
 TEST(ForwardingTest, OnlyTheFirstLargeFlushIsForwardedOverAFastLink) {
   FlushingHost flusher(10 * kGiB, PayloadRoute::kAutomatic);
   for (int index = 0; index < 20; ++index) {
