@@ -9,6 +9,9 @@ namespace handoff::replication {
 namespace {
 
 constexpr Duration kReadTimeout = 10s;
+// Consecutive reads of this total size prefer the same replica of a log, so that concurrent ones share their
+// system calls and wake-ups. journal/decisions/cache-miss-cpu.md has the measurements.
+constexpr uint64_t kReplicaRunSize = 128 * kKiB;
 constexpr Duration kHedgeCheckInterval = 10ms;
 // A read is hedged after this multiple of the average latency, so that overload does not multiply the load.
 constexpr int kHedgeLatencyFactor = 4;
@@ -48,7 +51,10 @@ class HedgedRead {
         request_(std::move(request)),
         channel_(get_channel(request_.traffic_class())),
         // Mixed, so that the replica does not correlate with the log in a sequential scan.
-        rotation_((context_.holder.incarnation() + ++context_.read_count) * 0x9e3779b97f4a7c15 >> 32) {
+        rotation_((context_.holder.incarnation() + context_.read_bytes / kReplicaRunSize) *
+                      0x9e3779b97f4a7c15 >>
+                  32) {
+    context_.read_bytes += std::max(get_data_size(), kBlockSize);
     context_.hedge_budget_bytes =
         std::min(context_.hedge_budget_bytes + get_data_size() / kHedgeBudgetDivisor, kMaxHedgeBudget);
     request_.set_log_id(replicas.get_log_id());

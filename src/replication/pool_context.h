@@ -34,7 +34,8 @@ struct PoolContext : storage_client::ShardEnvironment {
   LinkPriority* link_priority = nullptr;
   // Moving averages over all servers.
   std::array<Duration, kChannelCount> read_latencies{};
-  uint64_t read_count = 0;
+  // Of all reads, each counted as at least one block. It selects their replicas.
+  uint64_t read_bytes = 0;
   storage_client::ReadQueue read_queue{load.link};
   // The bytes that slow reads may request a second time.
   uint64_t hedge_budget_bytes = 2 * kMiB;
