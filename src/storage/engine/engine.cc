@@ -168,6 +168,7 @@ class LogStructuredEngine final : public Engine {
   uint64_t get_durable_counter() const override { return state_.writer.get_head().durable_counter; }
   bool is_full() const override { return admission_.is_full(); }
   uint64_t get_batch_target_size() const override { return state_.writer.get_target_size(); }
+  uint64_t get_max_urgent_batch_size() const override { return state_.writer.get_max_urgent_size(); }
 
   std::optional<uint64_t> get_live_bytes(LogId log_id) const override {
     const StoredLog* log = state_.catalog.find_log({.log_id = log_id});
@@ -178,6 +179,7 @@ class LogStructuredEngine final : public Engine {
     EngineStatistics statistics = state_.statistics;
     statistics.capacity_bytes = state_.segments.get_capacity_bytes();
     statistics.used_bytes = state_.segments.get_used_bytes();
+    statistics.delayed_batch_count = state_.options.device_activity->delayed_batch_count;
     statistics.log_count = logs_.size();
     statistics.data_extent_count = state_.map_usage.get_extent_count();
     statistics.pending_write_duration = state_.writer.get_pending_write_duration();

@@ -107,6 +107,8 @@ class Engine {
   virtual bool is_full() const = 0;
   // The payload that the device transfers in about 1 ms. A larger record delays other logs' commits.
   virtual uint64_t get_batch_target_size() const = 0;
+  // The most that one batch takes of the flushes or the switchovers.
+  virtual uint64_t get_max_urgent_batch_size() const = 0;
   // The log's applied data, as of the last checkpoint. nullopt while an upgraded index is being counted.
   virtual std::optional<uint64_t> get_live_bytes(LogId log_id) const = 0;
   virtual EngineStatistics get_statistics() const = 0;

@@ -156,6 +156,8 @@ struct EngineStatistics {
   uint64_t defragmented_bytes = 0;
   uint64_t checkpoint_count = 0;
   uint64_t checksum_error_count = 0;
+  // That of DeviceActivity.
+  uint64_t delayed_batch_count = 0;
   // Of the operations of each class: until the write of their batch starts, and from then until it completes.
   std::array<Histogram, wire::TrafficClass_ARRAYSIZE> queue_latencies{};
   std::array<Histogram, wire::TrafficClass_ARRAYSIZE> write_latencies{};

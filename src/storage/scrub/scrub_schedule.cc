@@ -11,6 +11,10 @@ namespace {
 constexpr uint64_t kMinPageCost = 16 * kKiB;
 // The time that reading a page takes, up to this, counts toward the wait for the next one.
 constexpr Duration kMaxBurstDuration = 50ms;
+// A scrub that is ahead of its period continues after this long without a delayed write.
+constexpr Duration kYieldInterval = 250ms;
+// Longer than a wave.
+constexpr Duration kMaxYieldDuration = 1h;
 // A shard reads its data once for itself, and up to once more for its peers.
 constexpr double kReadsPerByte = 2;
 
@@ -42,20 +46,38 @@ Task<> ScrubSchedule::advance_cursor(LogId log_id, uint64_t offset, uint64_t byt
   while (get_time() < next_page_time_) {
     co_await sleep_until(next_page_time_);
   }
+  co_await yield_to_delayed_writes();
+}
+
+// The device's shares apply within one shard, whose write queue the hosts keep short, so they alone would
+// leave the scrub its whole rate during a drain.
+Task<> ScrubSchedule::yield_to_delayed_writes() {
+  while (get_time() < page_deadline_) {
+    const uint64_t count = engine_.get_statistics().delayed_batch_count;
+    if (std::exchange(delayed_batch_count_, count) == count) {
+      break;
+    }
+    co_await sleep_until(std::min(get_time() + kYieldInterval, page_deadline_));
+  }
 }
 
 Task<> ScrubSchedule::finish_pass() {
   cursor_.Clear();
   save_time_ = kNoDeadline;
+  page_deadline_ = TimePoint::min();
   if (has_stored_cursor_) {
     co_await save_cursor();
   }
 }
 
 void ScrubSchedule::charge_bytes(uint64_t byte_count) {
+  const auto cost = static_cast<double>(std::max(byte_count, kMinPageCost));
+  const TimePoint min_start_time = get_time() - kMaxBurstDuration;
   next_page_time_ =
-      std::max(next_page_time_, get_time() - kMaxBurstDuration) +
-      convert_seconds(static_cast<double>(std::max(byte_count, kMinPageCost)) / get_bytes_per_second());
+      std::max(next_page_time_, min_start_time) + convert_seconds(cost / get_bytes_per_second());
+  const double lead_seconds = to_seconds(std::max(page_deadline_, min_start_time) - min_start_time) +
+                              cost / get_required_bytes_per_second();
+  page_deadline_ = min_start_time + convert_seconds(std::min(lead_seconds, to_seconds(kMaxYieldDuration)));
 }
 
 ScrubProgress ScrubSchedule::get_progress() const {
@@ -66,11 +88,13 @@ ScrubProgress ScrubSchedule::get_progress() const {
           convert_seconds(kReadsPerByte * static_cast<double>(remaining_bytes) / get_bytes_per_second())};
 }
 
+double ScrubSchedule::get_required_bytes_per_second() const {
+  return kReadsPerByte * static_cast<double>(std::max<uint64_t>(engine_.get_statistics().live_bytes, 1)) /
+         to_seconds(std::max<Duration>(options_.period, 1s));
+}
+
 double ScrubSchedule::get_bytes_per_second() const {
-  const double period_seconds =
-      std::chrono::duration<double>(std::max<Duration>(options_.period, 1s)).count();
-  return std::max(static_cast<double>(options_.min_bytes_per_second),
-                  kReadsPerByte * static_cast<double>(engine_.get_statistics().live_bytes) / period_seconds);
+  return std::max(static_cast<double>(options_.min_bytes_per_second), get_required_bytes_per_second());
 }
 
 Task<> ScrubSchedule::save_cursor() {

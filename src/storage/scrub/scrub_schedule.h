@@ -7,7 +7,7 @@
 namespace handoff::storage {
 
 struct ScrubOptions {
-  // Of this shard. Precondition: it is not 0.
+  // Of this shard, unless writes queue for the device. Precondition: it is not 0.
   uint64_t min_bytes_per_second = 0;
   // The rate rises with the stored data, so that a pass ends within this time.
   Duration period{};
@@ -40,7 +40,10 @@ class ScrubSchedule {
   ScrubProgress get_progress() const;
 
  private:
+  // The rate at which a pass takes the whole period.
+  double get_required_bytes_per_second() const;
   double get_bytes_per_second() const;
+  Task<> yield_to_delayed_writes();
   Task<> save_cursor();
 
   FileSystem& file_system_;
@@ -50,6 +53,9 @@ class ScrubSchedule {
   bool has_stored_cursor_ = false;
   TimePoint save_time_ = kNoDeadline;
   TimePoint next_page_time_ = TimePoint::min();
+  // When the next page would be read at the required rate.
+  TimePoint page_deadline_ = TimePoint::min();
+  uint64_t delayed_batch_count_ = 0;
 };
 
 }  // namespace handoff::storage

@@ -76,8 +76,10 @@ Task<Result<wire::LogResponse>> ConsensusService::handle_append(const wire::Appe
   CO_ASSIGN_OR_RETURN(auto records,
                       decode_records(request.records(), *data, wire::decode_position(request.previous()),
                                      Epoch(request.epoch())));
-  AppendMeter::Measurement measurement(context_.appends, request, compute_append_cost(records),
-                                       context_.engine.get_batch_target_size());
+  const uint64_t batch_size = request.traffic_class() <= wire::TRAFFIC_CLASS_GUEST
+                                  ? context_.engine.get_max_urgent_batch_size()
+                                  : context_.engine.get_batch_target_size();
+  AppendMeter::Measurement measurement(context_.appends, request, compute_append_cost(records), batch_size);
   if (Replica* replica = replicas_.find_entry(LogId(request.log_id()))) {
     co_await replica->wait_for_admission(request.traffic_class());
   }

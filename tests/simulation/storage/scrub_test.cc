@@ -48,6 +48,22 @@ TEST_F(ScrubTest, BackgroundScrubObeysItsRate) {
   EXPECT_NEAR(static_cast<double>(statistics.read_bytes - initial_bytes) / kMiB, 12, 1.5);
 }
 
+// The writes take 3 s, in which the scrub's rate allows 12 MiB.
+TEST_F(ScrubTest, BackgroundScrubWaitsWhileWritesQueue) {
+  const auto get_scrubbed_mebibytes = [&] {
+    const MetricsSnapshot metrics = storage.collect_metrics(0);
+    return metrics.get_families().at("handoff_storage_scrubbed_bytes_total").samples.at({}).value / kMiB;
+  };
+  const TestWrite last = write_records({0}, 24);
+  simulation.run_for(Scrubber::kFirstPassDelay - simulation.get_elapsed_time());
+  storage.get_node(0).get_disk().get_options().bytes_per_second = 16 * kMiB;
+  write_records({0}, 48, last.get_position());
+  EXPECT_LT(get_scrubbed_mebibytes(), 1);
+
+  simulation.run_for(3s);
+  EXPECT_GT(get_scrubbed_mebibytes(), 8);
+}
+
 TEST_F(ScrubTest, ComparisonFindsDifferentBytesAtEqualPositions) {
   first_host.replicate_record({0, 1}, {.seed = 1});
   first_host.replicate_record({2}, {.seed = 2});
