@@ -7,24 +7,13 @@
 
 namespace handoff::engine {
 
-DeviceModel::Write::Write(DeviceModel& model, uint64_t size, bool is_urgent, bool has_bulk_data)
-    : model_(model), size_(size), has_bulk_data_(has_bulk_data), concurrent_count_(++model.write_count_) {
-  model.bulk_write_count_ += has_bulk_data ? 1 : 0;
+DeviceModel::Write::Write(DeviceModel& model, uint64_t size, bool is_urgent)
+    : model_(model), size_(size), concurrent_count_(++model.write_count_) {
   if (is_urgent) {
     const std::lock_guard lock(model.mutex_);
     model.last_urgent_time_ = get_time();
     model.update_batch_size();
   }
-}
-
-DeviceModel::Write::~Write() {
-  model_.bulk_write_count_ -= has_bulk_data_ ? 1 : 0;
-  --model_.write_count_;
-}
-
-bool DeviceModel::is_filled_with_bulk_data() const {
-  const std::lock_guard lock(mutex_);
-  return bulk_write_count_ >= kSaturatingBatchCount && has_urgent_writes();
 }
 
 Duration DeviceModel::get_fixed_cost() const {
@@ -109,12 +98,9 @@ void DeviceModel::record_transfer(uint64_t size, Duration duration) {
       flow::kMaxBatchSize / to_seconds(flow::kBatchTransferTime));
 }
 
-bool DeviceModel::has_urgent_writes() const {
-  return last_urgent_time_ > get_time() - flow::kFlowIdleTimeout;
-}
-
 Duration DeviceModel::get_transfer_time() const {
-  return std::max({has_urgent_writes() ? flow::kBatchTransferTime : flow::kUrgentTargetDelay,
+  const bool has_urgent_writes = last_urgent_time_ > get_time() - flow::kFlowIdleTimeout;
+  return std::max({has_urgent_writes ? flow::kBatchTransferTime : flow::kUrgentTargetDelay,
                    flow::kAmortizationFactor * idle_latencies_.get_minimum(),
                    scale_sync_latency(kBulkSyncFactor)});
 }

@@ -15,9 +15,6 @@ inline constexpr double kBulkSyncFactor = 0.5;
 // The longest transfer time of an urgent batch. Guests' flushes do not yield, so a shard whose batches cannot
 // grow with the sync latency accumulates a queue without bound.
 inline constexpr double kUrgentSyncFactor = 8;
-// With flow::kAmortizationFactor, one of this many bulk batches transfers while the other pays its fixed
-// cost.
-inline constexpr int kSaturatingBatchCount = 2;
 
 // What a durable write costs on one device: latency = fixed cost + size / bandwidth. The bandwidth is that of
 // one shard beside the others, so the batches of all shards together occupy the device for the transfer time.
@@ -29,8 +26,8 @@ class DeviceModel {
   // Counts as in flight until its destruction.
   class Write {
    public:
-    Write(DeviceModel& model, uint64_t size, bool is_urgent, bool has_bulk_data);
-    ~Write();
+    Write(DeviceModel& model, uint64_t size, bool is_urgent);
+    ~Write() { --model_.write_count_; }
     Write(const Write&) = delete;
     Write& operator=(const Write&) = delete;
 
@@ -45,7 +42,6 @@ class DeviceModel {
 
     DeviceModel& model_;
     uint64_t size_;
-    bool has_bulk_data_;
     // At the start, including this one.
     int concurrent_count_;
   };
@@ -56,9 +52,6 @@ class DeviceModel {
   uint64_t get_urgent_batch_size() const { return urgent_batch_size_.load(std::memory_order_relaxed); }
   // The typical latency of one block on the idle device.
   Duration get_fixed_cost() const;
-
-  // Whether more bulk data would only lengthen the device's queue, in which urgent writes wait too.
-  bool is_filled_with_bulk_data() const;
 
   // On a saturated device, queueing cannot be told from the fixed cost. So the shards let the device drain
   // periodically, and the first that finds it idle writes an empty batch.
@@ -90,13 +83,11 @@ class DeviceModel {
 
   void record_write(const Write& write, Duration latency, std::optional<Duration> sync_latency);
   void record_transfer(uint64_t size, Duration duration);
-  bool has_urgent_writes() const;
   Duration get_transfer_time() const;
   Duration scale_sync_latency(double factor) const;
   void update_batch_size();
 
   std::atomic<int> write_count_ = 0;
-  std::atomic<int> bulk_write_count_ = 0;
   std::atomic<uint64_t> batch_size_ = flow::kMinTransferSize;
   std::atomic<uint64_t> urgent_batch_size_ = flow::kMinTransferSize;
 

@@ -7,10 +7,6 @@ namespace {
 constexpr size_t kMaxBatchOperationCount = 1000;
 // After this idle time an empty batch follows, which proves to recovery that its predecessors are not torn.
 constexpr Duration kSealDelay = 20ms;
-// Other shards do not notify this one when their batches end.
-constexpr Duration kBulkPollInterval = flow::kBatchTransferTime / 4;
-// A longer delay would make hosts take the shard for a slow one.
-constexpr Duration kMaxBulkDelay = flow::kSlowReplicaLatency / 2;
 // The tag and length of an element of OperationList.
 constexpr uint64_t kMaxFramingSize = 6;
 // Guests have one batch in flight, and so have the bulk classes together.
@@ -108,10 +104,6 @@ Task<Result<>> LogWriter::dispatch_batches() {
       }
       continue;
     }
-    if (is_bulk(*traffic_class) && should_delay_bulk_data()) {
-      co_await state_changed_.wait_until(get_time() + kBulkPollInterval);
-      continue;
-    }
     const bool is_backlog = is_bulk(*traffic_class) || full_urgent_batch_count_ > kMaxUnsyncedBatchCount;
     const auto action =
         is_backlog ? get_device_model().get_backlog_action(get_time()) : DeviceModel::BacklogAction();
@@ -153,11 +145,6 @@ std::optional<wire::TrafficClass> LogWriter::select_bulk_class() const {
   return selected;
 }
 
-// Each shard then has bulk data in the device for at least half of the time.
-bool LogWriter::should_delay_bulk_data() const {
-  return get_time() < bulk_delay_end_time_ && get_device_model().is_filled_with_bulk_data();
-}
-
 // The bulk classes count as one.
 size_t LogWriter::count_started_batches(wire::TrafficClass traffic_class) const {
   return std::ranges::count_if(started_batches_, [&](const Batch& batch) {
@@ -183,7 +170,7 @@ LogWriter::Batch LogWriter::collect_batch(wire::TrafficClass traffic_class) {
   fill_batch(batch, traffic_class, get_max_urgent_size());
   batch.has_backlog = queue_.find_first(traffic_class) != nullptr;
   full_urgent_batch_count_ = batch.has_backlog ? full_urgent_batch_count_ + 1 : 0;
-  if (traffic_class == wire::TRAFFIC_CLASS_GUEST && !batch.has_backlog && !should_delay_bulk_data() &&
+  if (traffic_class == wire::TRAFFIC_CLASS_GUEST && !batch.has_backlog &&
       count_started_batches(wire::TRAFFIC_CLASS_WRITEBACK) == 0) {
     fill_batch(batch, wire::TRAFFIC_CLASS_WRITEBACK,
                std::min(batch.get_size() + get_target_size(), flow::kMaxBatchSize));
@@ -212,7 +199,6 @@ void LogWriter::fill_batch(Batch& batch, wire::TrafficClass traffic_class, uint6
       shares_.start_transfer(tag);
     }
     batch.has_backlog |= is_bulk(next_class);
-    batch.has_bulk_data |= is_bulk(next_class);
     batch.prefix_size += next->encoded_size;
     batch.payload_size += next->payload.size();
     batch.writes.push_back(queue_.pop(next->stream_id));
@@ -257,8 +243,8 @@ Task<Result<>> LogWriter::start_batch(Batch batch, uint8_t skipped_count) {
   started_head_.advance_past_batch(batch.header, batch.list);
   batch.start_time = get_time();
   Batch& started = started_batches_.emplace_back(std::move(batch));
-  started.device_write = std::make_unique<DeviceModel::Write>(
-      get_device_model(), started.header.get_size(), !is_bulk(started.traffic_class), started.has_bulk_data);
+  started.device_write = std::make_unique<DeviceModel::Write>(get_device_model(), started.header.get_size(),
+                                                              !is_bulk(started.traffic_class));
   scope_.spawn(context_.supervise_task(write_batch(started, std::move(buffers))));
   co_return {};
 }
@@ -281,11 +267,7 @@ Task<Result<>> LogWriter::write_batch(Batch& batch, BufferList buffers) {
   const Result<std::optional<Duration>> sync_latency = co_await write_and_sync(batch, std::move(buffers));
   const std::unique_ptr<DeviceModel::Write> device_write = std::move(batch.device_write);
   CO_RETURN_IF_ERROR(sync_latency);
-  const Duration latency = get_time() - batch.start_time;
-  device_write->complete(latency, *sync_latency);
-  if (batch.has_bulk_data) {
-    bulk_delay_end_time_ = get_time() + std::min(latency, kMaxBulkDelay);
-  }
+  device_write->complete(get_time() - batch.start_time, *sync_latency);
   batch.is_durable = true;
   while (context_.status && !started_batches_.empty() && started_batches_.front().is_durable) {
     complete_batch(started_batches_.front());

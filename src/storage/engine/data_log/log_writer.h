@@ -52,7 +52,6 @@ class LogWriter {
     uint64_t payload_size = 0;
     // It has bulk operations, or its class has further ones that did not fit.
     bool has_backlog = false;
-    bool has_bulk_data = false;
     // The operations move here when its write starts.
     format::OperationList list{};
     // These are set when its write starts.
@@ -74,7 +73,6 @@ class LogWriter {
   // Returns the class of the next operation that can start a batch.
   std::optional<wire::TrafficClass> select_class() const;
   std::optional<wire::TrafficClass> select_bulk_class() const;
-  bool should_delay_bulk_data() const;
   size_t count_started_batches(wire::TrafficClass traffic_class) const;
   // Returns a batch without operations that can follow started_batches_.
   Batch create_batch(wire::TrafficClass traffic_class) const;
@@ -105,8 +103,6 @@ class LogWriter {
   std::optional<TimePoint> segment_wait_start_time_;
   // The consecutive urgent batches that could not take all queued operations of their class.
   size_t full_urgent_batch_count_ = 0;
-  // Until then, bulk data waits while the other shards fill the device with theirs.
-  TimePoint bulk_delay_end_time_ = TimePoint::min();
   // When an empty batch must follow the last one.
   TimePoint seal_time_ = kNoDeadline;
   // Notified when a batch may be able to start.
