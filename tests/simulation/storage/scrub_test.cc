@@ -54,11 +54,13 @@ TEST_F(ScrubTest, BackgroundScrubWaitsWhileWritesQueue) {
     const MetricsSnapshot metrics = storage.collect_metrics(0);
     return metrics.get_families().at("handoff_storage_scrubbed_bytes_total").samples.at({}).value / kMiB;
   };
-  const TestWrite last = write_records({0}, 24);
+  const TestWrite last = write_records({0, 1, 2}, 24);
   simulation.run_for(Scrubber::kFirstPassDelay - simulation.get_elapsed_time());
-  storage.get_node(0).get_disk().get_options().bytes_per_second = 16 * kMiB;
-  write_records({0}, 48, last.get_position());
-  EXPECT_LT(get_scrubbed_mebibytes(), 1);
+  for (sim::Node* server : storage.get_nodes()) {
+    server->get_disk().get_options().bytes_per_second = 16 * kMiB;
+  }
+  write_records({0, 1, 2}, 16, last.get_position());
+  EXPECT_LT(get_scrubbed_mebibytes(), 3);
 
   simulation.run_for(3s);
   EXPECT_GT(get_scrubbed_mebibytes(), 8);
