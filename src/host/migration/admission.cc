@@ -230,6 +230,10 @@ std::string Admission::describe_excess_delay(Duration extra_budget) const {
     expected += std::max(status.estimated_flush_duration, probe.get_commit_latency().current);
     unloaded += probe.get_commit_latency().unloaded;
   }
+  // A long queue may also be due to storage that is slow for a moment.
+  if (const std::optional<QueueEstimator::Estimate>& queue = queue_estimator_.get_estimate()) {
+    expected += std::max<Duration>(queue->duration - pause_deadline_ / 4, 0s);
+  }
   const Duration budget = kUnloadedPauseFactor * (unloaded + flow::kTargetDelay) + extra_budget;
   return expected <= budget
              ? ""
