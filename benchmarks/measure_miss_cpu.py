@@ -43,7 +43,8 @@ class Cluster:
         return json.loads(run_program(self.program, "--config", config_path, "--json", *arguments))
 
     def list_pids(self, role: str) -> list[int]:
-        return [node["pid"] for node in self.run_cli("cluster", "status")["nodes"] if node["role"] == role]
+        return [node.get("daemon_pid") or node["pid"]
+                for node in self.run_cli("cluster", "status")["nodes"] if node["role"] == role]
 
     def run_fio(self, *arguments: str) -> dict[str, float]:
         """Starts with an empty cache, and returns the CPU seconds of each role."""

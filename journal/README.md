@@ -47,6 +47,7 @@ Add each new entry to this index. The grouping is model-labelled.
 - [Sharing a device between bulk data and urgent commits](decisions/device-scheduling.md)
 - [One model of the device, and overlapping batches](decisions/device-model.md)
 - [Batches on a device whose syncs slow down under load](decisions/saturated-device.md)
+- [What keeps a flush storm from its floor](decisions/storm-limits.md)
 
 ### Cache and NBD
 
@@ -54,6 +55,7 @@ Add each new entry to this index. The grouping is model-labelled.
 - [A cache that survives its daemon](decisions/cache-region.md)
 - [Slowing a guest that outruns writeback](decisions/cache-convergence.md)
 - [NBD request path](decisions/nbd-request-path.md)
+- [The CPU time of a cache miss](decisions/cache-miss-cpu.md)
 - [The cost of block status](decisions/block-status.md)
 
 ### QEMU and libvirt
@@ -63,6 +65,7 @@ Add each new entry to this index. The grouping is model-labelled.
 - [Compressing guest RAM](decisions/memory-compression.md)
 - [Keeping the guarantees of one relayed stream with several channels](decisions/multifd-guarantees.md)
 - [Freezes and convergence under emulation](decisions/qemu-freezes.md)
+- [Guests run with ioeventfd](decisions/ioeventfd.md)
 - [The lifetime of a QEMU process](decisions/qemu-process-lifetime.md)
 - [A guest's write cache mode across a migration](decisions/qemu-write-cache.md)
 - [A host must show that its bridges serve a guest](decisions/guest-network-checks.md)
@@ -446,7 +449,7 @@ Add each new entry to this index. The grouping is model-labelled.
   [queue-estimate-prolongs-copy](bugs/migration/queue-estimate-prolongs-copy.md), [queue-estimate-too-low](bugs/migration/queue-estimate-too-low.md),
   [repeated-outages-prolong-copy](bugs/migration/repeated-outages-prolong-copy.md), [small-reads-extend-pause](bugs/migration/small-reads-extend-pause.md),
   [small-writes-extend-pause](bugs/migration/small-writes-extend-pause.md), [stalled-write-queue-delays-abort](bugs/migration/stalled-write-queue-delays-abort.md),
-  [write-queue-never-admitted](bugs/migration/write-queue-never-admitted.md)
+  [write-queue-never-admitted](bugs/migration/write-queue-never-admitted.md), [zeroing-extends-pause](bugs/migration/zeroing-extends-pause.md)
 - **ownership:** [stop-fails-on-busy-device](bugs/ownership/stop-fails-on-busy-device.md)
 - **repair:** [failover-discards-partial-copy](bugs/repair/failover-discards-partial-copy.md),
   [recovery-ignores-half-full-learner](bugs/repair/recovery-ignores-half-full-learner.md),

@@ -2,7 +2,7 @@
 
 On `saturated_device_wave.toml` (64 hosts, 840 VMs, 6 servers with 4 shards on one ext4 disk), `f59c5a9` stalled guests for seconds.
 Urgent batches now grow with the sync latency under load, and a shard has one guest batch in flight, which bulk data joins.
-That ended the stalls of seconds, but **bystanders' flushes and the drain are still slower than at `1200ce2`**.
+That left bystanders' flushes and the drain slower than at `1200ce2`, which [a second series](#second-series) examined.
 
 ## Result
 
@@ -27,7 +27,7 @@ As the scenario's header says, `1200ce2` ran with two steps and without populate
 | Bystanders' flush p99 | 34, 86, 13 | 17, 15, 28 |
 | Drain, s | 20.5, 17.3, 15.1 | 14.8, 14.6, 16.4 |
 
-The runs on the disk were not traced, so the cause of the remaining gap is unknown. The candidates are untested:
+The runs on the disk were not traced, so the cause of the remaining gap was unknown. The candidates were:
 
 - Each shard keeps bulk data in the device however long its queue is. `1200ce2` delayed bulk batches, and had about 10 of 24 shards writing.
 - `AppendMeter` and the hosts' record size still use the bulk batch size for guest flushes, so their windows take a batch for a queue.
@@ -99,3 +99,39 @@ Simulated, one seed: `engine_test --gtest_filter='Servers/*'`, 12 shards of one 
 
 A guest's flush can wait for another guest's batch, and a switchover for a guest batch of 8 sync latencies. Single flushes on an idle device
 still take one `RWF_DSYNC` write; their latency was not measured again.
+
+## Second series
+
+The same scenario with a warm-up of 8 s, on two idle 32-core virtual machines, in the order of the runs. The variants are in the history of the commit "Keep the experiments of the second series".
+
+| Change | Reason |
+|---|---|
+| M: a guest append's service time allows for two urgent batches, not two bulk ones | The hosts took a guest batch for a queue, and shrank the windows of flushes. |
+| C: the fixed cost is at most the latency of any write since the last probe | Probes wait behind the other servers. The trace had bulk batch sizes of 1 MiB at the median and 4 MiB at p90, for which flushes waited. |
+| Y: after a batch with bulk data, a shard delays the next for as long again, while another shard writes bulk data. W: while two others do. | Like `1200ce2`, it keeps less bulk data in the device. |
+| N: guest and bulk batches do not overlap | Fewer syncs |
+
+| Variant | Device writes, MiB/s | Drain, s | Bystanders' flush p99, ms | Longest stall, ms | Pause p50; p99, ms |
+|---|---|---|---|---|---|
+| `1200ce2`, with stolen CPU time | 475 | 26.1 | 55 | 160 | 21.6; 45 |
+| Unchanged, with stolen CPU time | 379 | 44.8 | 1,242 | 2,643 | 19.3; 144 |
+| M, N, Y | 475 | 26.0 | 46 | 83 | 6.7; 27 |
+| M, Y | 494 | 23.9 | 33 | 80 | 5.9; 21 |
+| Second machine: **C, M** | 495 | 23.8 | 78 | 122 | 6.4; 23 |
+| Neither | 573 | 18.4 | 115 | 176 | 5.9; 20 |
+| C, M, W | 671 | 14.1 | 22 | 80 | 5.6; 11 |
+| M | 667 | 14.4 | 22 | 80 | 5.6; 11 |
+| **C, M** | 674 | 13.8 | 16 | 80 | 5.3; 10 |
+| Neither | 676 | 13.8 | 17 | 80 | 5.4; 11 |
+| C, M, W | 675 | 13.8 | 16 | 80 | 5.4; 11 |
+| C | 669 | 14.3 | 17 | 80 | 5.3; 11 |
+| **C, M** | 559 | 19.2 | 31 | 80 | 5.7; 21 |
+| C, M, W | 462 | 27.6 | 40 | 80 | 6.5; 23 |
+
+The first four runs had no violation. The others skipped the final audit of the disks.
+
+- In the disk's fast periods, all variants run at the servers' caps and do not differ. The runs of C and of M alone fell into such a period, so **their separate gains are unknown**.
+- In slow periods, C and M had a flush p99 of 31 and 78 ms, against 115 and 1,242 without them. That is two runs each, and the 78 is still above the 32 to 55 of most runs of `1200ce2`.
+- The write amplification was 3.06 to 3.10 in every run, so the guess that defragmentation or headers lengthen the drain was wrong. The drain follows the disk's rate, which varies more between runs
+  than between variants. **These runs neither confirm nor exclude that the drain is still longer than at `1200ce2`.**
+- W is not kept. Its slow run had a good flush p99 and the longest drain, and in simulation its delayed shards start together, which raised the urgent p99 of 8 shards above the test's 2.4 ms, to 2.9.

@@ -51,3 +51,15 @@ So independent jitter of that size is not the cause, and the windows were left a
 
 At a load average of about 60 on 32 cores, the scenario's longest stall was 87, 128 and 95 ms, so **one of three runs still missed its limit**. That stall was not traced.
 On an idle machine it had been 230, 146 and 144 ms. In the simulator, seeds 1 to 6 had 80 to 94 ms, before the last two changes of the first table.
+
+## A small flush beside other disks' flushes
+
+Eight guests flushed over a link of 100 Mbit/s, and a quiet disk's 4 KiB flush took 3 to 17 s. A log queued all of its forwarded payloads at a window, which admitted them in order.
+
+| Change | Longest flush on real processes, one run |
+|---|---|
+| A window shares its bytes equally among the logs that wait | 0.31 s |
+| Also: above a network delay of 25 ms, a host shard's guest windows share one queue budget, instead of one each | 0.15 s |
+
+The rest is the bytes in flight, at least 64 KiB for each path. In the second run the quiet VM's migration was admitted, and aborted at the pause deadline; in the first it was refused.
+That abort, at a load average above 100, was not traced. Flushes do not yield to a final pass.

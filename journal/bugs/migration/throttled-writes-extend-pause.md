@@ -14,9 +14,9 @@ and fails the rest of the queue, which QEMU migrates and repeats. The deadline s
 **Rejected.** Releasing the replies alone moves the queue into the final flush, which takes as long. Failing requests
 whenever the monitor is slow would stop a guest in the middle of the copy.
 
-**Cost.** A vCPU submits its disk requests itself, which was not measured under KVM. A QEMU process of an earlier release
+**Cost.** A vCPU submitted its disk requests itself, until [a trace replaced that option](../../decisions/ioeventfd.md). A QEMU process of an earlier release
 still has `ioeventfd`. The admission [estimates the time for its whole queue](small-reads-extend-pause.md), and refuses the migration
 before the stop if that does not fit.
 
 **Tests.** `PauseTest.DeepWriteQueueAddsNothingToThePause`, `test_the_requests_of_a_deep_queue_are_repeated_after_the_pause`,
-`test_a_deep_queue_in_an_earlier_releases_qemu_is_refused_without_a_pause`
+`test_a_deep_queue_in_a_qemu_without_a_trace_is_refused_without_a_pause`

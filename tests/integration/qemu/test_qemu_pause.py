@@ -34,6 +34,27 @@ def test_the_requests_of_a_deep_queue_are_repeated_after_the_pause(make_cluster,
     guest.assert_file_system_is_clean()
 
 
+def test_a_guest_that_version_0_2_booted_gets_ioeventfd_from_its_migration(make_cluster, tmp_path):
+    program = tmp_path / "qemu-of-0.2.0"
+    program.write_text(f"""#!/bin/bash
+[[ $* == *-incoming* ]] || set -- -global virtio-blk-pci.ioeventfd=off "$@"
+exec {write_qemu_program(tmp_path / "qemu", 10)} "$@"
+""")
+    program.chmod(0o755)
+    guest = QemuGuest(start_qemu_cluster(make_cluster(), program=program))
+
+    def get_ioeventfd_settings(host):
+        monitor = guest.find_process(host).connect_monitor()
+        paths = [os.path.dirname(device["path"]) for device in monitor.execute_command("x-query-virtio")
+                 if device["name"] == "virtio-blk"]
+        return {monitor.execute_command("qom-get", {"path": path, "property": "ioeventfd"}) for path in paths}
+
+    assert get_ioeventfd_settings("host-0") == {False}
+    guest.migrate_to("host-1")
+    assert get_ioeventfd_settings("host-1") == {True}
+    guest.assert_file_system_is_clean()
+
+
 def test_a_deep_queue_in_a_qemu_without_a_trace_is_refused_without_a_pause(make_cluster, tmp_path):
     """Such a QEMU was started by version 0.1, or lacks the trace backend log."""
     program = tmp_path / "qemu-without-trace"
