@@ -19,7 +19,7 @@ from typing import Any
 KIB_PER_MIB = 1024
 MAX_FLOOR_RATIO = 1.15
 MAX_DIRTY_SHARE = 0.45
-# A Linux guest has this much more RAM than its load fills, of which its kernel populates a part.
+# A Linux guest has this much and a sixteenth more RAM than its load fills, of which its kernel populates a part.
 RESERVED_MIB = 128
 KERNEL_MIB = 72
 QEMU_SETTINGS = 'qemu10 = true\nbridge = "br0"'
@@ -74,7 +74,8 @@ def generate_fleet(seed: int, options: argparse.Namespace) -> Fleet:
 
 
 def format_guest(index: int, guest: Guest, link_mib: int, uses_qemu: bool) -> str:
-    load = (f'driver = "qemu"\nmemory = "{guest.populated_mib + RESERVED_MIB}MiB"' if uses_qemu
+    memory_mib = guest.populated_mib * 17 // 16 + RESERVED_MIB
+    load = (f'driver = "qemu"\nmemory = "{memory_mib}MiB"' if uses_qemu
             else f'memory = "{guest.populated_mib}MiB"\nworking_set = "256KiB"\nrate = 5')
     return f"""
 [[vm]]
@@ -124,6 +125,8 @@ def run_seed(options: argparse.Namespace, output_directory: Path, seed: int) -> 
     if not process.stdout:
         raise RuntimeError(f"seed {seed} failed: {process.stderr[-1000:]}")
     result = json.loads(process.stdout)
+    if result["errors"]:
+        raise RuntimeError(f"seed {seed} failed: {result['errors']}")
     migrations = result["migration_list"]
     return {"sources": fleet.source_count, "destinations": fleet.destination_count, "vms": len(fleet.guests),
             "seconds": result["drain_seconds"],

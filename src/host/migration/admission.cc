@@ -68,12 +68,13 @@ bool exceeds_flush_limit(const cache::WritebackStatus& status, Duration pause_de
 
 // While QEMU loads the device state, it rebuilds the address space of every vCPU and PCI device 12 times, and
 // 4 more times for each such device. The constant is from QEMU 10 under emulation. QEMU does as much when it
-// starts, so a quick start shows that the destination is faster.
+// starts, so a quick start shows that the destination is faster. Under load, the load of the state takes
+// about 80% of that time, and the source's save another 15%.
 Duration estimate_device_duration(const wire::VmSpec& spec, size_t disk_count, Duration prepare_duration) {
   constexpr Duration kRebuildDuration = 90us;
   const int64_t device_count = disk_count + spec.qemu().network_devices_size();
   const int64_t rebuild_count = (12 + 4 * device_count) * (spec.vcpu_count() + device_count + 2);
-  return std::min(rebuild_count * kRebuildDuration, prepare_duration * 3 / 4);
+  return std::min(rebuild_count * kRebuildDuration, prepare_duration);
 }
 
 }  // namespace
