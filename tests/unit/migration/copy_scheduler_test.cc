@@ -75,6 +75,16 @@ TEST_F(CopySchedulerTest, AnInactiveOrSilentCopyLeavesTheLinkAndKeepsItsRank) {
   EXPECT_TRUE(may_send(second));
 }
 
+TEST_F(CopySchedulerTest, TheStartedCopyWithTheFewestBytesForItsDirtyRateGoesFirst) {
+  const Copy large = add_copy(wire::COPY_STAGE_FIRST_PASS, 10 * kMiB, 1000 * kMiB);
+  Copy small = add_copy(wire::COPY_STAGE_FIRST_PASS, 5 * kMiB, 100 * kMiB);
+  EXPECT_TRUE(may_send(small));
+  EXPECT_FALSE(may_send(large));
+  small.demand.set_remaining_bytes(900 * kMiB);
+  EXPECT_FALSE(may_send(small));
+  EXPECT_TRUE(may_send(large));
+}
+
 TEST_F(CopySchedulerTest, OnlyTheSwitchoverPrecedesAnExclusiveCopy) {
   Copy other = add_copy(wire::COPY_STAGE_LATER_PASS, 0);
   Copy exclusive = add_copy(wire::COPY_STAGE_LATER_PASS, 0);

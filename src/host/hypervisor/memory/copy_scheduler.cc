@@ -16,6 +16,8 @@ constexpr double kMeasuredRateDecay = 0.8;
 // Short copies overlap, which hides their fixed delays. A longer overlap gains nothing on a full link, and a
 // guest that measured as quiet may not be.
 constexpr Duration kMaxOverlapDuration = 1s;
+// Orders the copies of idle guests by their remaining bytes.
+constexpr double kIdleDirtyRate = 1e6;
 constexpr double kMaxWaitSeconds = 1e6;
 
 }  // namespace
@@ -105,8 +107,11 @@ std::tuple<int, double, uint64_t> CopyScheduler::get_rank(const Entry& entry) co
   // Other copies wait for the end of the reservation, and a later pass of QEMU cannot be held for long.
   const std::array conditions{demand.stage() == wire::COPY_STAGE_SWITCHOVER, demand.is_exclusive(),
                               demand.stage() == wire::COPY_STAGE_LATER_PASS};
-  return {static_cast<int>(std::ranges::find(conditions, true) - conditions.begin()), 0,
-          entry.sequence_number};
+  // Smith's rule: this order minimizes the pages that the started guests dirty until their copies end.
+  const double weighted_duration =
+      static_cast<double>(demand.remaining_bytes()) / (dirty_rate + kIdleDirtyRate);
+  return {static_cast<int>(std::ranges::find(conditions, true) - conditions.begin()),
+          demand.is_exclusive() ? 0 : weighted_duration, entry.sequence_number};
 }
 
 void CopyScheduler::measure_senders(TimePoint now) {
