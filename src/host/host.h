@@ -60,7 +60,7 @@ class Host {
   wire::HostStatus identity_;
   cache::CachePool cache_pool_;
   std::shared_ptr<BandwidthLimiter> migration_limiter_ = std::make_shared<BandwidthLimiter>();
-  hypervisor::CopySchedulers copy_schedulers_{options_.link_bytes_per_second};
+  hypervisor::CopySchedulers copy_schedulers_{options_.link_bytes_per_second, migration_limiter_};
   wire::ControllerClient controller_;
   wire::HostReporter host_reporter_{controller_};
   StorageCheck storage_check_;

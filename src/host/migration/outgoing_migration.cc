@@ -254,10 +254,8 @@ Task<Result<>> OutgoingMigration::converge_disks_and_memory() {
   co_await wait_for_writeback_slot_();
   CO_RETURN_IF_ERROR(co_await converge_disks());
   if (vm != nullptr && memory_sender_->get_channel_count() + (external_copy_allowed_ ? 1 : 0) > 0) {
-    const attachment::Environment& environment = attachment_.get_environment();
-    hypervisor::CopyScheduler& scheduler = environment.copy_schedulers.outgoing;
-    scheduler.set_bandwidth_limit(environment.migration_limiter->get_bytes_per_second());
-    copy_coordinator_.emplace(get_id(), scheduler, *vm, memory_sender_->get_state(), destination_);
+    copy_coordinator_.emplace(get_id(), attachment_.get_environment().copy_schedulers.outgoing, *vm,
+                              memory_sender_->get_state(), destination_);
     CO_RETURN_IF_ERROR(co_await defer_convergence());
   }
   if (vm != nullptr) {

@@ -70,6 +70,16 @@ TEST_F(CopyLimitTest, AGainBelowTheAddedDirtyRateIsNone) {
   EXPECT_GT(run_copies(60s)[1], 590);
 }
 
+TEST_F(CopyLimitTest, ALinkThatOtherTrafficFillsGetsNoFurtherCopy) {
+  CopyLimit::Sample sample{
+      .copy_count = 1, .bytes_per_second = 500, .other_bytes_per_second = 450, .link_bytes_per_second = 1000};
+  limit_.record_sample(sample, now_);
+  EXPECT_EQ(limit_.get_count(), 1);
+  sample.other_bytes_per_second = 0;
+  limit_.record_sample(sample, now_ + kCopyRateWindow);
+  EXPECT_EQ(limit_.get_count(), 2);
+}
+
 TEST_F(CopyLimitTest, OneSlowSampleAddsNoCopy) {
   configured_rate_ = 1000;
   run_copies(1s);

@@ -5,8 +5,8 @@
 namespace handoff::hypervisor {
 namespace {
 
-// The headers of Ethernet, IP and TCP take 6% of a link.
-constexpr double kFullLinkShare = 0.9;
+// The headers of Ethernet, IP and TCP take 6% of a link, and the guests' flushes some more.
+constexpr double kFullLinkShare = 0.88;
 constexpr double kMinRelativeGain = 0.1;
 constexpr double kSampleDecay = 0.96;
 // An older measurement is replaced instead of decayed.
@@ -30,8 +30,9 @@ void CopyLimit::record_sample(const Sample& sample, TimePoint now) {
   if (count > get_count()) {
     return;
   }
-  const bool is_link_full = sample.link_bytes_per_second > 0 &&
-                            current.bytes_per_second >= kFullLinkShare * sample.link_bytes_per_second;
+  const bool is_link_full =
+      sample.link_bytes_per_second > 0 && current.bytes_per_second + sample.other_bytes_per_second >=
+                                              kFullLinkShare * sample.link_bytes_per_second;
   const bool may_grow = count < kMaxCount && !is_link_full;
   const bool is_higher_count_known =
       may_grow && now < measurements_.at(count + 1).time + kHigherCountLifetime;

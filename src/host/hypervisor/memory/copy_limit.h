@@ -21,6 +21,8 @@ class CopyLimit {
   struct Sample {
     size_t copy_count = 0;
     double bytes_per_second = 0;
+    // Cache warming and writeback, which use the same link.
+    double other_bytes_per_second = 0;
     // Of the guest whose copy a lower limit would hold.
     double last_dirty_bytes_per_second = 0;
     // An upper bound of the link's rate, or 0. It saves the probe of a link that is full.

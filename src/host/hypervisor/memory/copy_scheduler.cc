@@ -22,8 +22,8 @@ constexpr double kMaxWaitSeconds = 1e6;
 
 }  // namespace
 
-CopyScheduler::CopyScheduler(uint64_t link_bytes_per_second)
-    : link_bytes_per_second_(link_bytes_per_second) {}
+CopyScheduler::CopyScheduler(uint64_t link_bytes_per_second, std::shared_ptr<const BandwidthLimiter> limiter)
+    : link_bytes_per_second_(link_bytes_per_second), limiter_(std::move(limiter)) {}
 
 CopyScheduler::Ticket CopyScheduler::take_ticket() {
   const std::lock_guard lock(mutex_);
@@ -40,6 +40,11 @@ CopyScheduler::Ticket CopyScheduler::take_ticket() {
 CopyScheduler::Decision CopyScheduler::update_copy(const Ticket& ticket, const wire::CopyDemand& demand,
                                                    TimePoint now) {
   const std::lock_guard lock(mutex_);
+  if (const uint64_t limit = limiter_->get_bytes_per_second();
+      std::exchange(bandwidth_limit_, limit) != limit) {
+    measured_bytes_per_second_ = 0;
+    limit_ = {};
+  }
   Entry& copy = *ticket;
   if (copy.demand.stage() == wire::COPY_STAGE_WAITING && demand.stage() != wire::COPY_STAGE_WAITING) {
     copy.sequence_number = next_sequence_number_++;
@@ -69,14 +74,6 @@ CopyScheduler::Decision CopyScheduler::update_copy(const Ticket& ticket, const w
   decision.expected_wait = decision.may_send ? 0s : wait;
   measure_senders(now);
   return decision;
-}
-
-void CopyScheduler::set_bandwidth_limit(uint64_t bytes_per_second) {
-  const std::lock_guard lock(mutex_);
-  if (std::exchange(bandwidth_limit_, bytes_per_second) != bytes_per_second) {
-    measured_bytes_per_second_ = 0;
-    limit_ = {};
-  }
 }
 
 double CopyScheduler::get_bytes_per_second() const {
@@ -128,6 +125,7 @@ void CopyScheduler::measure_senders(TimePoint now) {
   if (senders != senders_) {
     senders_ = std::move(senders);
     sender_change_time_ = now;
+    measure_total_rate(now);
   }
   if (now < next_sample_time_ || sample.bytes_per_second == 0) {
     return;
@@ -142,9 +140,16 @@ void CopyScheduler::measure_senders(TimePoint now) {
   next_sample_time_ = now + kCopyRateWindow;
   measured_bytes_per_second_ =
       std::max(sample.bytes_per_second, kMeasuredRateDecay * measured_bytes_per_second_);
+  sample.other_bytes_per_second = std::max(measure_total_rate(now) - sample.bytes_per_second, 0.0);
   sample.copy_count = senders_.size();
   sample.last_dirty_bytes_per_second = static_cast<double>(last_sender->demand.dirty_bytes_per_second());
   limit_.record_sample(sample, now);
+}
+
+double CopyScheduler::measure_total_rate(TimePoint now) {
+  const uint64_t total_bytes = limiter_->get_reserved_bytes();
+  return static_cast<double>(total_bytes - std::exchange(total_bytes_, total_bytes)) /
+         to_seconds(std::max<Duration>(now - std::exchange(total_time_, now), kCopyRateWindow));
 }
 
 }  // namespace handoff::hypervisor

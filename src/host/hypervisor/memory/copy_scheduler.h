@@ -6,6 +6,7 @@
 #include <tuple>
 #include <vector>
 
+#include "base/common/bandwidth_limiter.h"
 #include "host/hypervisor/memory/copy_limit.h"
 #include "protocol/memory.pb.h"
 
@@ -39,14 +40,14 @@ class CopyScheduler {
   };
 
   // link_bytes_per_second is an upper bound of the link's rate, or 0 if none is known.
-  explicit CopyScheduler(uint64_t link_bytes_per_second);
+  // `limiter` has the bandwidth limit of the copies, and also counts the migrations' other traffic.
+  explicit CopyScheduler(uint64_t link_bytes_per_second, std::shared_ptr<const BandwidthLimiter> limiter =
+                                                             std::make_shared<BandwidthLimiter>());
 
   // Waiting copies start in the order of their tickets.
   Ticket take_ticket();
   // Replaces the copy's demand. A copy that is not active gets the decision that it would get otherwise.
   Decision update_copy(const Ticket& ticket, const wire::CopyDemand& demand, TimePoint now);
-  // Lowers the link's rate to that of a bandwidth limit. 0 is unlimited.
-  void set_bandwidth_limit(uint64_t bytes_per_second);
   // Returns the recent rate of all copies together, or an assumption before the first measurement.
   double get_bytes_per_second() const;
 
@@ -64,16 +65,22 @@ class CopyScheduler {
     }
   };
 
-  // Precondition of these four: mutex_ is locked.
+  // Precondition of these five: mutex_ is locked.
   double get_link_rate() const;
   double get_current_rate() const;
   // The lowest rank sends first.
   std::tuple<int, double, uint64_t> get_rank(const Entry& entry) const;
   void measure_senders(TimePoint now);
+  // Returns the rate of all traffic through limiter_ since the previous call.
+  double measure_total_rate(TimePoint now);
 
   const uint64_t link_bytes_per_second_;
+  const std::shared_ptr<const BandwidthLimiter> limiter_;
   mutable std::mutex mutex_;
+  // The measurements are valid for this limit.
   uint64_t bandwidth_limit_ = 0;
+  uint64_t total_bytes_ = 0;
+  TimePoint total_time_;
   std::list<Entry> entries_;
   uint64_t next_sequence_number_ = 0;
   // The sequence numbers of the copies that are sending, and since when they have been the same.
@@ -87,8 +94,8 @@ class CopyScheduler {
 
 // The two directions of a host's link.
 struct CopySchedulers {
-  explicit CopySchedulers(uint64_t link_bytes_per_second)
-      : outgoing(link_bytes_per_second), incoming(link_bytes_per_second) {}
+  CopySchedulers(uint64_t link_bytes_per_second, std::shared_ptr<const BandwidthLimiter> outgoing_limiter)
+      : outgoing(link_bytes_per_second, std::move(outgoing_limiter)), incoming(link_bytes_per_second) {}
 
   CopyScheduler outgoing;
   CopyScheduler incoming;
