@@ -107,6 +107,7 @@ Add each new entry to this index. The grouping is model-labelled.
 
 - [How many migrations a drain runs, and when](decisions/drain-scheduling.md)
 - [Scheduling a wave by RAM and dirty data](decisions/wave-scheduling.md)
+- [Scheduling RAM copies by dirty rate](decisions/copy-scheduling.md)
 - [Choosing a destination](decisions/vm-placement.md)
 - [Rollouts: at most one command for each host](decisions/rollout.md)
 - [A rollout that outlives its terminal](decisions/rollout-service.md)
