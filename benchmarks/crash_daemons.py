@@ -46,6 +46,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--reload-share", type=float, default=0.05, help="share of reloads between the kills")
     parser.add_argument("--stalls", action="store_true",
                         help="measure the I/O stall: no drains, reloads, flushes or kills during a recovery")
+    parser.add_argument("--warmup", type=float, default=0, help="seconds of load before the first kill")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 32), help="of the kill times")
     options = parser.parse_args()
     if options.stalls:
@@ -161,6 +162,7 @@ class Campaign:
 
     def run_campaign(self) -> dict[str, Any]:
         launchers = self.start_guests()
+        time.sleep(self.options.warmup)
         dirty_bytes = [self.run_command("host", "stats", host)["dirty_bytes"] for host in launchers]
         with concurrent.futures.ThreadPoolExecutor(len(launchers) + 1) as executor:
             drains = executor.submit(self.drain_hosts, list(launchers))

@@ -66,6 +66,7 @@ Add each new entry to this index. The grouping is model-labelled.
 - [Keeping the guarantees of one relayed stream with several channels](decisions/multifd-guarantees.md)
 - [Freezes and convergence under emulation](decisions/qemu-freezes.md)
 - [Guests run with ioeventfd](decisions/ioeventfd.md)
+- [A launcher that outlives the host's daemon](decisions/host-launcher.md)
 - [The lifetime of a QEMU process](decisions/qemu-process-lifetime.md)
 - [A guest's write cache mode across a migration](decisions/qemu-write-cache.md)
 - [A host must show that its bridges serve a guest](decisions/guest-network-checks.md)
