@@ -46,8 +46,8 @@ and the handler of a fatal signal marks everything except static data and its ow
 
 [The performance page](../../docs/performance.md#daemon-restarts) has the campaign and the stalls.
 
-The first wrong guess was that the stall is the new daemon's recovery. Directly after a fill of 32 GiB at 700 MB/s, 0.8 to 1.6 s of it were the old daemon's exit: the kernel unmaps the cache before it
-closes the connections, and only 15 to 22 GiB had been collapsed into huge pages by then. A helper process that shares the address space would take that off the path on any host. It was not built, because it would
+The first wrong guess was that the stall is the new daemon's recovery. Directly after a fill of 32 GiB at 700 MB/s, 0.8 to 1.3 s of it were the old daemon's exit: the kernel unmaps the cache before it
+closes the connections, and only 15 to 21 GiB had been collapsed into huge pages by then. A helper process that shares the address space would take that off the path on any host. It was not built, because it would
 also keep the io_uring mappings, and with them the connections, and would double the host's memory in every tool that sums processes.
 
 ## What the first runs found
