@@ -44,3 +44,16 @@ A rate that is too low corrects itself, because acknowledgements then empty the 
 
 Random RAM hides the gain, and zeros would exaggerate it, because LZ4 passes over them many times faster. The Debian guests fill their RAM with a sample of their own `/usr` and database. A stand-in's RAM
 alternates 1 to 8 random bytes with a repetition of 6 to 27 recent ones, which gives 43% at 2.3 s/GiB on the Xeon; dumps of real guests took 1.7 to 2.8.
+
+## Against QEMU's zstd
+
+With the blocked writes counted, `auto` drained the four stand-ins in 1.71 to 1.76 s, like `always`. Debian guests went from 7.26-8.86 s to 2.85-4.20 s, with a floor of 6.7 s.
+QEMU's multifd with zstd took 2.15 to 2.57 s, and on 8 cores 3.00 to 3.82 s against our 4.32 to 5.79 s.
+
+**Wrong guess:** that LZ4 would win once the cores are scarce. No profile of these runs was taken, so the causes are inferred:
+
+- With 32 cores the link decides, and zstd leaves about 30% of the bytes where LZ4 leaves 43%. Our link also carries the guests' writes to three replicas.
+- With 8 cores, zstd runs before QEMU's TLS and sockets, which then handle a third of the bytes. Our relay moves every uncompressed byte through a Unix socket on both sides. The storage servers and the link's emulation use the same cores,
+  and QEMU's disks are local files.
+
+zstd in the relay, for hosts with many idle cores, and `multifd-compression` in QEMU, which cannot change during a copy, were not built.

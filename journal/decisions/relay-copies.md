@@ -54,3 +54,27 @@ The kernel reads a spliced page until the receiver has copied it. A buffer that 
 
 `MSG_ZEROCOPY` has completions, but loopback copies its pages, and Unix sockets lack it. The final pass is not spliced on the source: it has no window, so it would fault in new buffers during the pause. A channel
 starts to splice after 16 MiB, so a small guest pays for no pipe and no huge page.
+
+## The limits
+
+The finished relay alternated with the previous one (`680597bf`) on the idle EPYC. It also has the new scheduler of copies.
+
+| | Before | After | Goal |
+|---|---|---|---|
+| One guest, Gbit/s, 7 migrations; QEMU with TLS has 10.0 | 16.4 (14.6-16.8) | 34.8 (24.9-35.7) | 25 |
+| Its pause, ms | 14.6 (11.7-16.9) | 13.0 (11.5-14.8) | |
+| Its source, s/GiB | 1.53 (1.51-1.65) | 1.39 (1.14-1.53) | 0.4 |
+| Its destination, s/GiB | 1.28 (1.24-1.44) | 1.28 (0.99-1.33) | 0.4 |
+| Four Debian guests, s, 3 drains; Ceph takes 1.86 (1.81-3.33) | 1.26 (1.17-1.27) | 1.09 (1.08-1.11) | 0.61 |
+| The machine's CPU time for that drain, s; Ceph takes 33.5 | 22.0 | 19.3 | |
+| Writes that those guests completed during the drain | 90% (86-92%) | 79% (78-82%) | 95% |
+
+Eight channels spend what splicing saves. Each guest stalls for about 110 ms after its resume, which is a larger share of a shorter drain; that probably explains only a part of the last row.
+
+**CPU time.** On this EPYC the cipher library runs its AVX2 code, without VAES. In a profile with 4 channels, encryption and decryption are 40% of the hosts' 2.3 s/GiB, so each alone exceeds the goal, at about 0.46.
+The two receives take 10%, and wake-ups and context switches 12%; no other function has more than 2.2%. The model, with one channel, no TLS framing and no acknowledgements, needs 0.63 to 0.74 and 0.52 to 0.58 there.
+The relay takes about twice that, and **the gap is not explained**. Its many threads may share physical cores and cross more cache boundaries, which the virtual machine hides.
+On the Xeon, which has VAES, the model reaches 0.3, but that machine was never idle. At a load of 20 to 25, the relay went from 1.06 and 0.92 to 0.78 and 0.67 there. The goal is not shown on any machine.
+
+**The drain.** Its 19 CPU seconds are 0.6 s of all 32 cores, and the command, the staggered starts, QEMU's start and the end add about 0.2 s in which little is copied. On the Xeon those were 40 to 55, 30, 60 to 95 and 20 ms.
+They were not shortened. A third of Ceph's time would need the whole copy in 0.4 s, or at most 13 CPU seconds with no core idle. Four emulated guests and the two hosts' ciphers compete for those cores, which separate machines would not do.
