@@ -19,7 +19,7 @@ from typing import Any
 KIB_PER_MIB = 1024
 MAX_FLOOR_RATIO = 1.15
 MAX_DIRTY_SHARE = 0.45
-# A Linux guest has this much and a sixteenth more RAM than its load fills, of which its kernel populates a part.
+# A Linux guest has this much and a sixteenth more RAM than its load fills. Its kernel populates a part.
 RESERVED_MIB = 128
 KERNEL_MIB = 72
 QEMU_SETTINGS = 'qemu10 = true\nbridge = "br0"'

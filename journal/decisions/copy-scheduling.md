@@ -39,11 +39,12 @@ Each row adds to the one above. The seeds have four sources and five destination
 
 ## Checks of the other side
 
-| Case, real processes | Before | After |
+| Case, on real processes unless it says otherwise | Before | After |
 |---|---|---|
 | No link limit, so CPUs limit: 8 stand-ins of 1 GiB that dirty 60 MiB/s | 7.9 s, and twice a timeout at 60 s; 5 to 8 throttled | 4.1, 5.1 and 4.6 s; none throttled |
 | The same with 4 idle Linux guests | 3.0, 3.4 and 3.0 s | 2.5, 2.4 and 3.8 s |
 | Seed 6 behind `tc tbf`, of which the hosts know nothing | | 1.10 |
+| Eight fleets of `drain_whole_vms.py`, with dirty data, simulated | | 9% shorter to 3% longer |
 
 The machine's load average was about 120 on 32 cores, and the two builds differ in other changes too.
 
@@ -58,4 +59,5 @@ The machine's load average was about 120 on 32 cores, and the two builds differ 
 
 - We expected QEMU's dirty rate to be usable as it is. It samples 100 ms, so a guest that writes 1 MiB at a time measures as 0 or as 10 MiB/s.
 - We expected the write throttle to explain why real guests complete fewer writes during a drain. Beside a flush storm, four Linux guests completed 73% of their operations,
-  and the throttle held each for 22 to 43 ms of 7 to 14 s. We infer that the rest is the latency of their own flushes, and CPU time.
+  and the throttle held each for 22 to 43 ms of 7 to 14 s. We infer that the rest is the latency of their own flushes, and CPU time. In the one-second drain of
+  `compare_drain.py`, the stall after an emulated guest's resume is a tenth of the window, so a faster drain lowers that figure.

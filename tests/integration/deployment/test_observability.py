@@ -19,7 +19,9 @@ FAULT_SERIES = {f"handoff_controller_{name}" for name in [
 PROGRESS_SERIES = {f"handoff_controller_{name}" for name in [
     "drain_remaining_vms", "drain_memory_sent_bytes", "drain_memory_remaining_bytes",
     "drain_remaining_seconds", "migration_memory_sent_bytes", "migration_memory_remaining_bytes",
-    "migration_memory_dirty_bytes_per_second", "migration_throttle_ratio", "migration_remaining_seconds"]}
+    "migration_memory_dirty_bytes_per_second", "migration_throttle_ratio",
+    "migration_cpu_throttle_seconds", "migration_write_throttle_seconds", "migration_write_delay_seconds",
+    "migration_remaining_seconds"]}
 
 
 class Prometheus:

@@ -74,7 +74,8 @@ def test_a_running_drain_exports_every_progress_series(cluster):
 
     def has_every_series():
         metrics = read_controller_metrics(cluster)
-        is_unthrottled = metrics.get('migration_throttle_ratio{vm="vm"}') == 0
+        is_unthrottled = all(metrics.get(f'migration_{name}{{vm="vm"}}') == 0 for name in [
+            "throttle_ratio", "cpu_throttle_seconds", "write_throttle_seconds", "write_delay_seconds"])
         return is_unthrottled and all(metrics.get(name, 0) > 0 for name in expected_names)
 
     wait_until(has_every_series, "every progress series has a value")
