@@ -34,7 +34,7 @@ from ping_client import PingClient  # noqa: E402
 DEFAULT_SYSTEMS = ["handoff", "ceph", "ceph-writeback", "file"]
 SYSTEMS = [*DEFAULT_SYSTEMS, "file-zstd"]
 # The guest's directories whose files fill its RAM: programs, libraries and a PostgreSQL database.
-RAM_CONTENTS = {"random": [], "files": ["/usr", "/var/lib/postgresql"]}
+RAM_CONTENTS: dict[str, list[str]] = {"random": [], "files": ["/usr", "/var/lib/postgresql"]}
 WORKLOADS = {"cached": Workload(500, flush_interval_ms=10_000),
              "flushed": Workload(100, writes_per_flush=10),
              "storm": Workload(500, flush_interval_ms=10_000, has_storm=True)}

@@ -126,7 +126,8 @@ class SocketStream final : public Stream {
 
   Buffer allocate_send_buffer(size_t size) override {
     std::unique_ptr<SpliceWriter>& writer = connection_->splice_writer;
-    if (!writer && (allocated_send_bytes_ += size) >= kMinSplicedTransferSize) {
+    allocated_send_bytes_ += size;
+    if (!writer && allocated_send_bytes_ >= kMinSplicedTransferSize) {
       // Without descriptors for a pipe, the writes continue to copy until the next attempt.
       allocated_send_bytes_ = 0;
       writer = SpliceWriter::create(connection_->socket.descriptor).value_or(nullptr);
