@@ -17,6 +17,7 @@ from scale.large_pool import measure_large_pool
 from scale.missed_write import measure_missed_write
 from scale.rebuild import measure_rebuild
 from scale.soak import measure_soak
+from scale.zone_loss import measure_zone_loss
 from storm.run import round_metrics
 
 CLONE_NEWNS = 0x20000
@@ -58,6 +59,9 @@ def parse_arguments() -> argparse.Namespace:
     control_plane.add_argument("--aged-witnesses", action="store_true",
                                help="each host has a witness of every storage shard")
     control_plane.add_argument("--program-directory", type=Path, help="of another version to measure")
+    zone_loss = commands.add_parser("zone-loss", help="the same nodes lose one of three zones with the leader")
+    zone_loss.add_argument("--host-count", type=int, default=2000)
+    zone_loss.add_argument("--host-memory-gib", type=int, default=1060, help="the VMs of a host have 900 GiB")
     return parser.parse_args()
 
 
@@ -95,6 +99,9 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> dict[str, A
         return measure_control_plane(arguments.program_directory or program.parent,
                                      arguments.build_directory / "test-bin/stub_fleet", directory,
                                      arguments.host_count, arguments.phases, arguments.aged_witnesses)
+    if arguments.command == "zone-loss":
+        return measure_zone_loss(program.parent, arguments.build_directory / "test-bin/stub_fleet", directory,
+                                 arguments.host_count, arguments.host_memory_gib)
     return measure_soak(program, directory, arguments.minutes)
 
 

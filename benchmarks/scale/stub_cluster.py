@@ -74,8 +74,8 @@ class StubCluster:
             raise RuntimeError(f"the stubs have ended: {self.read_log('stubs')[-2000:]}")
         return line
 
-    def take_stub_statistics(self) -> Any:
-        print(file=self.processes["stubs"].stdin, flush=True)
+    def take_stub_statistics(self, command: str = "") -> Any:
+        print(command, file=self.processes["stubs"].stdin, flush=True)
         return json.loads(self.read_stub_line())
 
     def run_cli(self, *arguments: str) -> Any:

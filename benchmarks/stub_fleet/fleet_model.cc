@@ -20,6 +20,10 @@ std::string format_node_address(int network, size_t index) {
   return fmt::format("127.{}.{}.{}:7000", network, index / 250, index % 250 + 1);
 }
 
+std::string get_zone(const FleetModel& model, size_t node_index) {
+  return model.has_zones ? fmt::format("zone-{}", node_index % FleetModel::kZoneCount) : "";
+}
+
 bool is_clone(const FleetModel& model, size_t vm_index) { return vm_index / model.host_count % 4 == 1; }
 
 void add_record(std::vector<controller::Mutation>& records, const auto& record) {
@@ -89,6 +93,7 @@ void add_vm_records(const FleetModel& model, size_t vm_index, std::vector<contro
   spec.set_vcpu_count(2);
   spec.set_memory_bytes(model.get_memory_bytes(vm_index));
   spec.mutable_workload();
+  spec.set_restart_priority(vm_index % 10 == 0 ? wire::RESTART_PRIORITY_HIGH : wire::RESTART_PRIORITY_NORMAL);
   add_record(records, group);
   stored::RecentVmEvents history;
   history.set_id(group.id());
@@ -111,9 +116,21 @@ size_t FleetModel::get_index(uint64_t id) { return id % (uint64_t{1} << kIndexBi
 
 uint64_t FleetModel::get_durable_counter() { return TimePoint::clock::now().time_since_epoch() / 1ms; }
 
+Task<> FleetModel::wait_if_lost(size_t node_index) const {
+  if (is_lost(node_index)) {
+    co_await sleep_until(kNoDeadline);
+  }
+}
+
 std::array<size_t, 3> FleetModel::list_member_indexes(size_t log_index) const {
   // An ownership log is on the servers of its VM's first data log.
   const uint64_t hash = hash_index(log_index + (log_index % kLogsPerVm == 0 ? 1 : 0)) >> 8;
+  if (has_zones) {
+    const auto select_server = [&](size_t zone_index) {
+      return (hash >> 18 * zone_index) % (server_count / kZoneCount) * kZoneCount + zone_index;
+    };
+    return {select_server(0), select_server(1), select_server(2)};
+  }
   const uint64_t max_step = (server_count - 1) / 2;
   const uint64_t second = hash + 1 + (hash >> 20) % max_step;
   return {hash % server_count, second % server_count, (second + 1 + (hash >> 36) % max_step) % server_count};
@@ -139,7 +156,8 @@ wire::HostStatus FleetModel::describe_host(size_t host_index) const {
   status.set_incarnation(1);
   status.set_cluster_id(cluster_id);
   status.set_boot_id(fmt::format("{:036x}", hash_index(host_index)));
-  status.set_vm_memory_capacity_bytes(2 * kTiB);
+  status.set_vm_memory_capacity_bytes(host_memory_gib * kGiB);
+  status.set_zone(get_zone(*this, host_index));
   status.set_link_bytes_per_second(3 * kGiB);
   status.set_checks_generations(true);
   status.set_platform(wire::PLATFORM_PHYSICAL);
@@ -156,6 +174,7 @@ wire::StorageStatus FleetModel::describe_server(size_t server_index) const {
   server.set_address(format_node_address(2, server_index));
   server.set_shard_count(shard_count);
   server.set_address_version(1);
+  server.set_zone(get_zone(*this, server_index));
   status.set_machine(server.name());
   status.set_failure_domain(fmt::format("rack-{}", server_index));
   status.set_capacity_bytes(30 * kTiB);
@@ -198,6 +217,7 @@ std::vector<controller::Mutation> FleetModel::list_records() const {
     host.set_name(status.name());
     host.set_address(status.address());
     host.set_incarnation(status.incarnation());
+    host.set_zone(status.zone());
     host.set_vm_memory_capacity_bytes(status.vm_memory_capacity_bytes());
     add_record(records, host);
   }

@@ -1,6 +1,7 @@
 // Adds a fleet to the catalog of a new cluster whose controllers are stopped, and then runs stubs of its
 // hosts and storage servers. It prints "ready", and answers each line of its input with a line of JSON: the
-// hosts' statistics since the previous one, and the host of each VM. It ends with its input.
+// hosts' statistics since the previous one, and the host of each VM. The line "lose-zone" first makes zone 0
+// silent. It ends with its input.
 
 #include <CLI/CLI.hpp>
 #include <deque>
@@ -100,11 +101,15 @@ nlohmann::json take_description(const FleetModel& model, const EventLoops& loops
     total.layout_update_count += statistics.layout_update_count;
     total.failed_report_count += statistics.failed_report_count;
     total.max_lease_gap = std::max(total.max_lease_gap, statistics.max_lease_gap);
+    total.restart_count += statistics.restart_count;
+    total.max_restart_delay = std::max(total.max_restart_delay, statistics.max_restart_delay);
   });
   return {{"completed_migration_count", total.completed_migration_count},
           {"layout_update_count", total.layout_update_count},
           {"failed_report_count", total.failed_report_count},
           {"max_lease_gap_seconds", to_seconds(total.max_lease_gap)},
+          {"restart_count", total.restart_count},
+          {"max_restart_delay_seconds", to_seconds(total.max_restart_delay)},
           {"host_indexes", host_indexes}};
 }
 
@@ -120,7 +125,7 @@ nlohmann::json take_description(const FleetModel& model, const EventLoops& loops
   for (size_t shard_index = 0; shard_index < model.shard_count; ++shard_index) {
     server_loops->run_and_wait(shard_index, [&]() -> Task<> {
       for (size_t index = 0; index < model.server_count; ++index) {
-        shards.emplace_back(server_loops->get_runtime(shard_index), model.describe_server(index).server(),
+        shards.emplace_back(server_loops->get_runtime(shard_index), model, index,
                             std::move(log_ids[shard_index][index]));
       }
       co_return;
@@ -139,6 +144,9 @@ nlohmann::json take_description(const FleetModel& model, const EventLoops& loops
   });
   std::cout << "ready" << std::endl;
   for (std::string line; std::getline(std::cin, line);) {
+    if (line == "lose-zone") {
+      model.zone_loss_time = server_loops->run_and_wait(0, []() -> Task<TimePoint> { co_return get_time(); });
+    }
     std::cout << take_description(model, host_loops, hosts) << std::endl;
   }
   // Each stub would have to be destroyed on its own event loop.
@@ -155,6 +163,8 @@ int main(int argc, char** argv) {
   CLI::App app;
   app.add_option("--hosts", model.host_count)->required()->check(CLI::Range(1, 20'000));
   app.add_option("--servers", model.server_count)->required()->check(CLI::Range(3, 20'000));
+  app.add_option("--host-memory-gib", model.host_memory_gib);
+  app.add_flag("--zones", model.has_zones);
   app.add_flag("--aged-witnesses", model.has_aged_witnesses);
   app.add_option("--etcd-endpoint", etcd_endpoint)->required();
   app.add_option("--controllers", model.controller_addresses)->required();

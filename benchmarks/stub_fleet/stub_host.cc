@@ -11,6 +11,9 @@ namespace {
 
 constexpr Duration kHostReportTimeout = 1s;
 constexpr Duration kMigrationDuration = 1s;
+constexpr Duration kTakeoverDuration = 100ms;
+// More than the migrations of a measurement add to a VM's epoch.
+constexpr uint64_t kTakeoverEpochIncrease = 100;
 
 }  // namespace
 
@@ -28,8 +31,10 @@ void StubHost::register_handlers() {
   const auto add_handler = [this]<typename Request, typename Response>(
                                const rpc::Method<Request, Response>& method, auto handle_request) {
     server_.register_handler(
-        method, [handle_request](rpc::Call<Request> call) -> Task<Result<rpc::Reply<Response>>> {
+        method, [this, handle_request](rpc::Call<Request> call) -> Task<Result<rpc::Reply<Response>>> {
+          co_await model_.wait_if_lost(host_index_);
           CO_ASSIGN_OR_RETURN(Response response, co_await handle_request(std::move(call.message)));
+          co_await model_.wait_if_lost(host_index_);
           co_return rpc::Reply<Response>{std::move(response)};
         });
   };
@@ -43,6 +48,7 @@ void StubHost::register_handlers() {
   add_handler(wire::kFenceCommands, get_status);
   add_handler(wire::kFenceGroup, acknowledge_request);
   add_handler(wire::kPrepareDrain, acknowledge_request);
+  add_handler(wire::kOpenGroup, std::bind_front(&StubHost::restart_vm, this));
   add_handler(wire::kStartMigration, std::bind_front(&StubHost::start_migration, this));
   add_handler(wire::kGetMigration, std::bind_front(&StubHost::get_migration, this));
   add_handler(wire::kUpdateLayout,
@@ -66,7 +72,7 @@ void StubHost::register_handlers() {
 std::vector<size_t> StubHost::list_running_vm_indexes() const {
   std::vector<size_t> indexes;
   for (const auto& [vm_index, group] : groups_) {
-    if (group.is_vm_running()) {
+    if (group.is_vm_running() && !model_.is_lost(host_index_)) {
       indexes.push_back(vm_index);
     }
   }
@@ -128,7 +134,7 @@ Task<> StubHost::send_reports() {
   std::optional<TimePoint> lease_start_time;
   TimePoint next_witness_time = kNoDeadline;
   size_t reported_completion_count = 0;
-  while (true) {
+  while (!model_.is_lost(host_index_)) {
     const TimePoint start_time = get_time();
     wire::HostStatus status = collect_status();
     *status.mutable_catalog() = catalog;
@@ -158,6 +164,15 @@ Task<> StubHost::send_reports() {
     }
     co_await sleep_for(wire::kReportInterval);
   }
+}
+
+Task<Result<wire::GroupStatus>> StubHost::restart_vm(wire::OpenGroupRequest request) {
+  const size_t vm_index = FleetModel::get_index(request.layout().group_id());
+  co_await sleep_for(kTakeoverDuration);
+  ++statistics_.restart_count;
+  statistics_.max_restart_delay = get_time() - std::min(get_time(), model_.zone_loss_time.load());
+  co_return groups_[vm_index] =
+      model_.describe_owned_group(vm_index, host_index_, request.max_owner_epoch() + kTakeoverEpochIncrease);
 }
 
 Task<Result<wire::MigrationStatus>> StubHost::start_migration(wire::StartMigrationRequest request) {

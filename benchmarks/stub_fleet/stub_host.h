@@ -22,6 +22,9 @@ class StubHost {
     uint64_t failed_report_count = 0;
     // From a report that brought a run lease until the next one has brought its own.
     Duration max_lease_gap{};
+    uint64_t restart_count = 0;
+    // From the loss of the zone until the last restart.
+    Duration max_restart_delay{};
   };
 
   StubHost(Runtime& runtime, const FleetModel& model, size_t host_index, const List& hosts);
@@ -39,6 +42,7 @@ class StubHost {
   wire::HostStatus collect_status();
   void add_witnesses(wire::HostStatus& status) const;
   Task<> send_reports();
+  Task<Result<wire::GroupStatus>> restart_vm(wire::OpenGroupRequest request);
   Task<Result<wire::MigrationStatus>> start_migration(wire::StartMigrationRequest request);
   // For a caller on the event loop of `caller`.
   Task<> set_group(Runtime& caller, wire::GroupStatus group);

@@ -9,7 +9,7 @@ namespace handoff::stub {
 class StubShard {
  public:
   // log_ids are sorted.
-  StubShard(Runtime& runtime, const wire::StorageServer& server, std::vector<uint64_t> log_ids);
+  StubShard(Runtime& runtime, const FleetModel& model, size_t server_index, std::vector<uint64_t> log_ids);
 
  private:
   const std::vector<uint64_t> log_ids_;

@@ -19,6 +19,22 @@ DeferredRestarts::DeferredRestarts(Inventory& inventory, TakeoverGate& takeover_
   tasks_.spawn(check_waits_forever());
 }
 
+bool DeferredRestarts::try_defer_attempt(Group& group) {
+  const auto host = inventory_.find_host(group.record.owner().host()).value_or(nullptr);
+  // A daemon that stops gracefully may have detached the disks, and such a VM waits for nothing.
+  if (!host || !host->is_timed_out || host->record.is_restarting()) {
+    return false;
+  }
+  const Result<> waits = takeover_gate_.check_host_waits(*host);
+  if (waits) {
+    return false;
+  }
+  group.reason = waits.error().message;
+  group.awaited_host = host->get_name();
+  planner_.add_vm(group);
+  return try_defer_restart(group);
+}
+
 bool DeferredRestarts::try_defer_restart(const Group& group) {
   if (!is_without_host(inventory_, group) || !group.record.opening_host().empty()) {
     return false;

@@ -13,6 +13,8 @@ class DeferredRestarts {
   DeferredRestarts(Inventory& inventory, TakeoverGate& takeover_gate, RestartPlanner& planner,
                    std::function<void(GroupId)> request_reconciliation);
 
+  // Defers a restart without an attempt, if the VM's host has failed and its waits have not ended.
+  bool try_defer_attempt(Group& group);
   // For a VM whose restart has just failed. Returns false if it needs another attempt instead.
   bool try_defer_restart(const Group& group);
 

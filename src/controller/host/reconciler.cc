@@ -167,6 +167,9 @@ Task<Result<>> Reconciler::reconcile_vm(Group& group) {
     co_return make_error(ErrorCode::kUnavailable, "the restart waits in a backoff: the VM {}",
                          describe_crashes(group));
   }
+  if (deferred_restarts_.try_defer_attempt(group)) {
+    co_return {};
+  }
   group.awaited_host.clear();
   const Result<> start = co_await groups_.start_vm(group, "", StartCause::kReconciliation);
   if (!start) {

@@ -12,6 +12,18 @@ std::pair<int64_t, size_t> get_packing_rank(const CapacityReservations::Claim& c
   return {get_memory_bytes(claim), claim.group->demand.anti_affinity_groups.size()};
 }
 
+// The sort is stable, so that successive packings omit the same VMs. It reads each group only once.
+void sort_claims(CapacityReservations::Claims& claims) {
+  std::map<std::pair<int64_t, size_t>, CapacityReservations::Claims, std::greater<>> claims_by_rank;
+  for (const CapacityReservations::Claim& claim : claims) {
+    claims_by_rank[get_packing_rank(claim)].push_back(claim);
+  }
+  claims.clear();
+  for (const auto& [rank, equal_claims] : claims_by_rank) {
+    claims.insert(claims.end(), equal_claims.begin(), equal_claims.end());
+  }
+}
+
 int64_t get_free_memory_bytes(const Host& host) {
   const uint64_t capacity = host.record.vm_memory_capacity_bytes();
   return (capacity == 0 ? INT64_MAX : std::min<uint64_t>(capacity, INT64_MAX)) - host.load.memory_bytes;
@@ -73,7 +85,7 @@ void CapacityReservations::reserve_capacity(const HostMap& hosts, std::vector<Cl
   Claims all_claims;
   for (Claims& claims : claims_by_priority) {
     all_claims.insert(all_claims.end(), claims.begin(), claims.end());
-    std::ranges::sort(claims, std::greater(), get_packing_rank);
+    sort_claims(claims);
   }
   if (std::ranges::all_of(all_claims, [&](const Claim& claim) {
         return !claim.is_restart &&
@@ -82,7 +94,7 @@ void CapacityReservations::reserve_capacity(const HostMap& hosts, std::vector<Cl
     *this = {};
     return;
   }
-  std::ranges::sort(all_claims, std::greater(), get_packing_rank);
+  sort_claims(all_claims);
   std::ignore = pack_claims(hosts, {&all_claims, 1}, Locality::kPreferred, /*is_best_effort=*/false) ||
                 pack_claims(hosts, {&all_claims, 1}, Locality::kIgnored, /*is_best_effort=*/false) ||
                 pack_claims(hosts, claims_by_priority, Locality::kPreferred, /*is_best_effort=*/true) ||
@@ -129,7 +141,8 @@ bool CapacityReservations::pack_claims(const HostMap& hosts, std::span<const Cla
 void CapacityReservations::reserve_preferred_hosts(const HostMap& hosts, const Claims& claims,
                                                    OpenHosts& open_hosts) {
   for (const Claim& claim : claims) {
-    const auto entry = claim.is_restart ? hosts.find(claim.group->record.preferred_host()) : hosts.end();
+    const bool may_fit = claim.is_restart && open_hosts.has_host_with(get_memory_bytes(claim));
+    const auto entry = may_fit ? hosts.find(claim.group->record.preferred_host()) : hosts.end();
     if (entry != hosts.end() && open_hosts.contains(*entry->second) &&
         get_memory_bytes(claim) <= get_unreserved_memory_bytes(*entry->second) &&
         can_reserve(*entry->second, claim, get_boot_demand(*claim.group))) {
@@ -141,8 +154,9 @@ void CapacityReservations::reserve_preferred_hosts(const HostMap& hosts, const C
 bool CapacityReservations::reserve_best_fit(const HostMap& hosts, const Claim& claim, Locality locality,
                                             OpenHosts& open_hosts) {
   const Group& group = *claim.group;
-  if (has_reservation(group) || !open_hosts.has_host_with(get_memory_bytes(claim))) {
-    return has_reservation(group);
+  if (const bool is_reserved = has_reservation(group);
+      is_reserved || !open_hosts.has_host_with(get_memory_bytes(claim))) {
+    return is_reserved;
   }
   ResourceRequest demand =
       claim.is_restart ? get_boot_demand(hosts, group) : get_migration_demand(hosts, group);

@@ -10,7 +10,7 @@ namespace handoff::controller {
 namespace {
 
 // The least time between two plans, for each VM in them. It bounds their share of the event loop.
-constexpr Duration kPlanIntervalPerVm = 20us;
+constexpr Duration kPlanIntervalPerVm = 25us;
 
 }  // namespace
 
@@ -24,17 +24,25 @@ RestartPlanner::RestartPlanner(const TermContext& context, SharedReservations& r
   reservations_.list_restart_claims = std::bind_front(&RestartPlanner::list_claims, this);
 }
 
-Task<> RestartPlanner::plan_restart(const Group& group) {
+void RestartPlanner::add_vm(const Group& group) {
   // The host of these VMs is fixed.
   if (!check_vm_is_portable(group.record) || group.record.is_preferred_host_required()) {
-    co_return remove_vm(group.get_id());
+    return remove_vm(group.get_id());
   }
   is_outdated_ |= group_ids_.insert(group.get_id()).second;
-  if (is_outdated_) {
-    // The VMs that were enqueued together are all added meanwhile.
-    co_await sleep_until(std::max(get_time(), next_plan_time_));
+}
+
+Task<> RestartPlanner::plan_restart(const Group& group) {
+  const bool was_planned =
+      group_ids_.contains(group.get_id()) && reservations_.capacity.has_reservation(group);
+  add_vm(group);
+  if (was_planned || !is_outdated_) {
+    co_return;
   }
-  if (is_outdated_) {
+  // The VMs that were enqueued together are all added meanwhile.
+  const TimePoint plan_time = next_plan_time_;
+  co_await sleep_until(std::max(get_time(), plan_time));
+  if (is_outdated_ && next_plan_time_ == plan_time) {
     update_plan();
   }
 }

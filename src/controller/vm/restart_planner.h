@@ -14,7 +14,9 @@ class RestartPlanner {
  public:
   RestartPlanner(const TermContext& context, SharedReservations& reservations);
 
-  // Adds the VM to the plan, and returns once it has a reservation unless it does not fit.
+  // The next plan includes the VM.
+  void add_vm(const Group& group);
+  // Also waits until the VM has a reservation, unless it does not fit.
   Task<> plan_restart(const Group& group);
   // For a VM that runs again, or that cannot restart whatever the capacity.
   void remove_vm(GroupId group_id);
