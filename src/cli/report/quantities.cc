@@ -29,7 +29,10 @@ const Json* find_field(const Json& document, const std::string& path) {
   const Json* value = &document;
   for (size_t start = 0, end = 0; end != std::string::npos; start = end + 1) {
     end = path.find('.', start);
-    const auto member = value->find(std::string_view(path).substr(start, end - start));
+    const std::string_view key = std::string_view(path).substr(start, end - start);
+    const auto member =
+        value->is_array() ? value->begin() + std::min(parse_integer(key).value_or(UINT64_MAX), value->size())
+                          : value->find(key);
     if (member == value->end()) {
       return nullptr;
     }
