@@ -59,9 +59,9 @@ def parse_arguments() -> argparse.Namespace:
     control_plane.add_argument("--aged-witnesses", action="store_true",
                                help="each host has a witness of every storage shard")
     control_plane.add_argument("--program-directory", type=Path, help="of another version to measure")
-    zone_loss = commands.add_parser("zone-loss", help="the same nodes lose one of three zones with the leader")
+    zone_loss = commands.add_parser("zone-loss", help="the same nodes lose a zone with the leader")
     zone_loss.add_argument("--host-count", type=int, default=2000)
-    zone_loss.add_argument("--host-memory-gib", type=int, default=1060, help="the VMs of a host have 900 GiB")
+    zone_loss.add_argument("--host-memory-gib", type=int, default=1060, help="its VMs have 900 GiB")
     return parser.parse_args()
 
 

@@ -26,7 +26,8 @@ def measure_zone_loss(program_directory: Path, stub_program: Path, directory: Pa
         leader = cluster.find_leader()
         (survivor,) = set(CONTROLLER_NAMES) - {leader}
         pid = cluster.processes[survivor].pid
-        drain = cluster.run_cli("host", "drain", "--no-wait", *(f"host-{index}" for index in range(wave_size)))
+        drain = cluster.run_cli("host", "drain", "--no-wait",
+                                *(f"host-{index}" for index in range(wave_size)))
         time.sleep(LOSS_DELAY_SECONDS)
         initial_seconds = read_thread_seconds(pid)
         cluster.kill_process(leader)
@@ -42,7 +43,8 @@ def measure_zone_loss(program_directory: Path, stub_program: Path, directory: Pa
                      if host_index < host_count}
         vms = cluster.run_cli("vm", "list")["vms"]
         hosts = cluster.run_cli("drain", "show", str(drain["id"]))["hosts"]
-        surviving_hosts = [host for host in hosts if int(host["name"].removeprefix("host-")) % ZONE_COUNT != 0]
+        surviving_hosts = [host for host in hosts
+                           if int(host["name"].removeprefix("host-")) % ZONE_COUNT != 0]
         return result | {
             "misplaced_vm_count": len(placement.items() - {(vm["name"], vm["host"]) for vm in vms}),
             "down_vm_counts": collections.Counter(vm["spec"]["restart_priority"]

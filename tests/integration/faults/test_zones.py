@@ -13,7 +13,8 @@ def test_lost_zone_restarts_vms_by_priority_and_rebalance_refills_it(make_cluste
         "--zones", 3, "--hosts", 3, "--host-option", "max-vms=3", "--node-option", "zone-1:link-delay=1ms")
     assert {"--zone=zone-1", "--link-delay=1ms"} <= set(cluster.read_arguments("storage-1"))
     assert "--link-delay=1ms" not in cluster.read_arguments("host-2")
-    assert [host["zone"] for host in cluster.run_json("host", "list")["hosts"]] == ["zone-0", "zone-1", "zone-2"]
+    hosts = cluster.run_json("host", "list")["hosts"]
+    assert [host["zone"] for host in hosts] == ["zone-0", "zone-1", "zone-2"]
     for index in range(4):
         cluster.create_workload_vm(f"other-{index}", host=f"host-{index % 2}")
     for name, priority in [("build", "low"), ("web", "normal"), ("database", "low")]:
