@@ -57,3 +57,12 @@ def test_an_interrupted_or_failed_rollout_is_named_until_an_operator_acts(cluste
                                     "HandoffRolloutStopped rollout-1"]
     cluster.run_json("rollout", "cancel", *gate.log_arguments)
     assert list_alerts(cluster) == []
+
+
+def test_a_crash_of_a_daemon_raises_an_alert(cluster):
+    cluster.crash_daemon("host-1")
+    series = 'handoff_controller_host_crashes_total{host="host-1"}'
+    assert f"\n{series} 1\n" in cluster.read_metrics("controller-0")
+    assert list_alerts(cluster) == []
+    # The counter rises after 50 of the 60 minutes.
+    assert list_alerts(cluster, {series: "0+0x50 1"}) == ["HandoffHostCrashed host-1"]

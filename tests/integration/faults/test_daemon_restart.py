@@ -5,7 +5,6 @@ import random
 import resource
 import shutil
 import signal
-import urllib.request
 from pathlib import Path
 
 import pytest
@@ -68,8 +67,7 @@ def test_a_crash_loses_no_guest_and_no_write_and_is_reported(make_cluster, signa
     assert after["pid"] == before["pid"] and after["daemon_pid"] not in (None, before["daemon_pid"])
     host = cluster.run_json("host", "show", "host-0")
     assert host["crash_count"] == 1 and expected_cause in host["last_crash"]
-    with urllib.request.urlopen(f"http://{after['metrics_address']}/metrics") as response:
-        assert b"\nhandoff_host_daemon_crashes_total 1\n" in response.read()
+    assert "\nhandoff_host_daemon_crashes_total 1\n" in cluster.read_metrics("host-0")
     assert_one_verified_boot(cluster, "web")
 
 

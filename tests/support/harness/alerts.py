@@ -1,6 +1,5 @@
 """Evaluates the packaged alert rules on a cluster's real metrics, held constant for an hour."""
 
-import http.client
 import json
 import re
 from pathlib import Path
@@ -12,11 +11,7 @@ RULES_PATH = Path(__file__).parents[3] / "packaging/prometheus/handoff-alerts.ym
 
 def list_alerts(cluster, overridden_samples=None):
     """Returns the firing alerts as sorted strings, each with the host, rollout and VM that it names."""
-    address = cluster.get_nodes()["controller-0"]["metrics_address"]
-    connection = http.client.HTTPConnection(address, timeout=60)
-    connection.request("GET", "/metrics")
-    samples = re.findall(r"^(\w+(?:\{.*\})?) (\S+)$", connection.getresponse().read().decode(), re.MULTILINE)
-    connection.close()
+    samples = re.findall(r"^(\w+(?:\{.*\})?) (\S+)$", cluster.read_metrics("controller-0"), re.MULTILINE)
     samples = [(series, (overridden_samples or {}).get(series, value)) for series, value in samples]
     test_path = cluster.directory / "rules-test.json"
     test_path.write_text(json.dumps({"rule_files": [str(RULES_PATH)], "tests": [{

@@ -1,6 +1,7 @@
 """A local cluster that is driven through the handoff program."""
 
 import contextlib
+import http.client
 import json
 import os
 import re
@@ -147,6 +148,12 @@ class Cluster(Cli):
         path.write_bytes(contents)
         self.run_json("image", "import", name, path, "--format", "raw")
         path.unlink()
+
+    def read_metrics(self, name):
+        address = self.get_nodes()[name]["metrics_address"]
+        with contextlib.closing(http.client.HTTPConnection(address, timeout=60)) as connection:
+            connection.request("GET", "/metrics")
+            return connection.getresponse().read().decode()
 
     def get_host_stats(self, name):
         return self.run_json("host", "stats", name)
