@@ -61,6 +61,9 @@ class Cluster:
 
 def schedule_threads(pids: list[int], cpus: list[int], priority: int) -> None:
     for pid in pids:
+        # The kernel may first divide the CPU among the sessions.
+        with contextlib.suppress(FileNotFoundError):
+            Path(f"/proc/{pid}/autogroup").write_text(str(priority))
         for path in Path(f"/proc/{pid}/task").glob("*"):
             # A thread may have ended, and those of io_uring accept no affinity.
             with contextlib.suppress(OSError):

@@ -7,6 +7,10 @@
 namespace handoff::rollout {
 namespace {
 
+// A larger wave quadruples, which saves a third of the rounds before it has its size. A bad patch reaches no
+// more hosts. journal/decisions/cell-rollout.md has the measurements.
+constexpr size_t kMaxDoublingWaveSize = 64;
+
 bool is_done_or_skipped(const v1::RolloutHost& host) {
   return host.state() == v1::ROLLOUT_HOST_STATE_DONE || host.state() == v1::ROLLOUT_HOST_STATE_SKIPPED;
 }
@@ -54,7 +58,8 @@ size_t get_slot_count(const v1::Rollout& rollout) {
   const size_t tested_count = std::ranges::count_if(rollout.hosts(), [&](const v1::RolloutHost& host) {
     return host.state() == v1::ROLLOUT_HOST_STATE_DONE && !host.is_untested() && get_role(host) == role;
   });
-  return std::min(get_wave_size(rollout, role), tested_count + 1);
+  const size_t wave_size = get_wave_size(rollout, role);
+  return std::min(wave_size, tested_count * (wave_size > kMaxDoublingWaveSize ? 3 : 1) + 1);
 }
 
 size_t count_free_slots(const v1::Rollout& rollout) {

@@ -24,8 +24,8 @@ bool is_out_of_service(const v1::RolloutHost& host);
 // Also true while it is soaking or unhealthy.
 bool is_in_progress(const v1::RolloutHost& host);
 size_t count_hosts(const v1::Rollout& rollout, v1::RolloutHostState state);
-// Returns how many hosts may be in progress or failed: one more than have soaked in the current role, and at
-// most its wave size.
+// Returns how many hosts may be in progress or failed. It starts at 1 for each role, and grows with the hosts
+// that have soaked, up to the role's wave size.
 size_t get_slot_count(const v1::Rollout& rollout);
 // Returns how many more hosts may leave service.
 size_t count_free_slots(const v1::Rollout& rollout);

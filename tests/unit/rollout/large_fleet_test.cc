@@ -5,6 +5,16 @@ namespace {
 
 using LargeFleetTest = TransitionsTest;
 
+TEST_F(LargeFleetTest, OnlyALargeWaveQuadruplesAndEachStartsWithOneHost) {
+  add_hosts(1, v1::ROLLOUT_HOST_STATE_PENDING);
+  rollout.set_wave_size(200);
+  EXPECT_EQ(get_slot_count(rollout), 1);
+  add_hosts(5, v1::ROLLOUT_HOST_STATE_DONE, true);
+  EXPECT_EQ(get_slot_count(rollout), 16);
+  rollout.set_wave_size(64);
+  EXPECT_EQ(get_slot_count(rollout), 6);
+}
+
 TEST_F(LargeFleetTest, OnePlanAdmitsAWave) {
   add_hosts(100, v1::ROLLOUT_HOST_STATE_DONE, true);
   add_hosts(150, v1::ROLLOUT_HOST_STATE_PENDING);
