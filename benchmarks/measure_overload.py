@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Starves a local cluster of CPU time, and measures how soon it is healthy after that has ended.
 
-Every thread of the cluster gets one CPU and the lowest priority, beside busy processes. Calls then time out and
-connections close, so the daemons reconnect with TLS while they cannot keep up. Run it as root.
+Every thread of the cluster gets one CPU and the lowest priority, beside busy processes. Calls then time out,
+so the daemons reconnect with TLS while they cannot keep up. Run it as root.
 """
 
 import argparse

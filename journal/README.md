@@ -112,6 +112,8 @@ Add each new entry to this index. The grouping is model-labelled.
 - [Choosing a destination](decisions/vm-placement.md)
 - [Rollouts: at most one command for each host](decisions/rollout.md)
 - [A rollout that outlives its terminal](decisions/rollout-service.md)
+- [A rollout of a whole cell](decisions/cell-rollout.md)
+- [Verdict, doctor and a site's shutdown](decisions/operator-commands.md)
 - [The history of a VM](decisions/vm-history.md)
 - [Growing a disk](decisions/disk-resize.md)
 - [Imports that are exact or refused](decisions/image-import.md)
@@ -123,6 +125,7 @@ Add each new entry to this index. The grouping is model-labelled.
 - [Event loop](decisions/event-loop.md)
 - [Polling before sleeping](decisions/busy-polling.md)
 - [Detecting a dead RPC connection](decisions/rpc-failure-detection.md)
+- [Overloads that feed themselves](decisions/overload.md)
 - [TLS records and handshakes](decisions/tls-record-layer.md)
 - [Data path tuning](decisions/data-path-tuning.md)
 - [Types, editors and assertions](decisions/typed-identifiers.md)

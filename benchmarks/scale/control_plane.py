@@ -14,6 +14,8 @@ from data_path.system import read_process_field
 from .stub_cluster import CONTROLLER_NAMES, StubCluster, run_stub_cluster
 
 PHASE_NAMES = ("idle", "wave", "failover", "failover-in-wave")
+# It takes minutes, so it runs only on request.
+ROLLOUT_PHASE_NAME = "rollout"
 QUERIES = {"cluster_status_seconds": ("cluster", "status"), "vm_list_seconds": ("vm", "list")}
 QUERY_INTERVAL_SECONDS = 0.5
 # One interval of the replica scan.
@@ -110,6 +112,19 @@ def measure_wave(cluster: StubCluster, host_indexes: range, killed_leader: str |
     return result | {key: summary.get(key) for key in ("state", "migrations", "error")}
 
 
+def measure_rollout(cluster: StubCluster, wave_size: int) -> dict[str, Any]:
+    """No machine reboots, so this is many times the load of a real rollout."""
+    pid = cluster.processes[cluster.find_leader()].pid
+    initial_seconds = read_thread_seconds(pid)
+    start_time = time.monotonic()
+    command = [*cluster.cli_command, "--json", "rollout", f"--wave-size={wave_size}", "--exec=true",
+               "--wait-for=exit", "--soak=10s", f"--log-dir={cluster.directory}"]
+    summary = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)
+    return {"rollout_seconds": time.monotonic() - start_time,
+            "thread_seconds": get_busiest_thread_seconds(initial_seconds, pid),
+            **{key: summary.get(key) for key in ("state", "progress", "error")}}
+
+
 def measure_phase(cluster: StubCluster, phase: str, wave_host_indexes: range) -> dict[str, Any]:
     wait_until_settled(cluster)
     cluster.take_stub_statistics()
@@ -119,6 +134,8 @@ def measure_phase(cluster: StubCluster, phase: str, wave_host_indexes: range) ->
     killed_leader = cluster.find_leader() if phase.startswith("failover") else None
     if phase.endswith("wave"):
         result = measure_wave(cluster, wave_host_indexes, killed_leader)
+    elif phase == ROLLOUT_PHASE_NAME:
+        result = measure_rollout(cluster, len(wave_host_indexes))
     else:
         result = replace_leader(cluster, killed_leader) if killed_leader else measure_idle_fleet(cluster)
     recorded_hosts = {vm["name"]: vm["host"] for vm in cluster.run_cli("vm", "list")["vms"]}
