@@ -12,6 +12,12 @@ namespace {
 // The admission takes at most this share of the time, because the controller plans the whole wave for it.
 constexpr int kAdmissionTimeDivisor = 5;
 
+// A host that only lacked capacity has its second drain beside others, because the patched hosts now have
+// room.
+bool needs_exclusive_drain(const v1::RolloutHost* host) {
+  return host->is_deferred() && (host->attempt_count() > 1 || !is_capacity_shortage(host->reason()));
+}
+
 // Returns why `hosts` must wait until other hosts have returned to service, or an empty string.
 Result<std::string> find_capacity_shortage(const RolloutStep& step, std::span<v1::RolloutHost* const> hosts) {
   const v1::RolloutHost& host = *hosts.front();
@@ -19,8 +25,14 @@ Result<std::string> find_capacity_shortage(const RolloutStep& step, std::span<v1
       (hosts.size() == 1 && std::ranges::none_of(step.rollout.hosts(), is_out_of_service))) {
     return "";
   }
-  if (std::ranges::any_of(hosts, &v1::RolloutHost::is_deferred)) {
+  if (std::ranges::any_of(hosts, needs_exclusive_drain)) {
     return host.name() + " is drained alone";
+  }
+  for (const v1::RolloutHost& other : step.rollout.hosts()) {
+    if (other.state() == v1::ROLLOUT_HOST_STATE_DRAINING && other.is_deferred() &&
+        other.attempt_count() > 2) {
+      return other.name() + " is drained alone";
+    }
   }
   v1::DrainRequest request = step.rollout.drain_options();
   for (const v1::RolloutHost* const added : hosts) {

@@ -63,6 +63,10 @@ bool has_only_vm_blockers(const v1::DrainHost& host) {
   });
 }
 
+bool is_capacity_shortage(std::string_view reason) {
+  return reason.find("no destination host has capacity") != std::string_view::npos;
+}
+
 Result<> prepare_resumption(v1::Rollout& rollout, const Resumption& resumption) {
   if (rollout.is_cancelled()) {
     return make_error(ErrorCode::kFailedPrecondition, "{} is cancelled", rollout.name());

@@ -14,6 +14,8 @@ void begin_attempt(v1::RolloutHost& host);
 void set_start_deadline(v1::Rollout& rollout, int64_t time_ns);
 // Whether the host has blockers, all of which are VMs, for which more capacity may help.
 bool has_only_vm_blockers(const v1::DrainHost& host);
+// For the reason of a blocker, which becomes that of a deferred host.
+bool is_capacity_shortage(std::string_view reason);
 
 struct Resumption {
   // Failed hosts.

@@ -50,9 +50,7 @@ bool may_gain_capacity(const v1::Rollout& rollout, const v1::DrainHost& host) {
     return other.state() == v1::ROLLOUT_HOST_STATE_PENDING && !other.is_deferred();
   };
   return std::ranges::any_of(rollout.hosts(), is_untried) &&
-         std::ranges::all_of(host.blockers(), [](const v1::Blocker& blocker) {
-           return blocker.reason().find("no destination host has capacity") != std::string::npos;
-         });
+         std::ranges::all_of(host.blockers(), is_capacity_shortage, &v1::Blocker::reason);
 }
 
 Result<> poll_drain(RolloutStep& step, v1::RolloutHost& host) {
@@ -89,10 +87,12 @@ Result<> poll_drain(RolloutStep& step, v1::RolloutHost& host) {
     abandon_attempt(host, v1::ROLLOUT_HOST_STATE_PENDING, zone_loss);
     return {};
   }
-  const bool should_defer =
-      drain->state() == v1::DRAIN_STATE_INCOMPLETE && has_only_vm_blockers(drain->hosts(0)) &&
-      (observation.has_shared_capacity || may_gain_capacity(step.rollout, drain->hosts(0))) &&
-      !host.is_deferred();
+  const bool may_succeed_later =
+      host.is_deferred()
+          ? observation.has_shared_capacity && host.attempt_count() == 2
+          : observation.has_shared_capacity || may_gain_capacity(step.rollout, drain->hosts(0));
+  const bool should_defer = drain->state() == v1::DRAIN_STATE_INCOMPLETE &&
+                            has_only_vm_blockers(drain->hosts(0)) && may_succeed_later;
   host.set_is_deferred(should_defer);
   abandon_attempt(host, should_defer ? v1::ROLLOUT_HOST_STATE_PENDING : v1::ROLLOUT_HOST_STATE_BLOCKED,
                   blocker);

@@ -56,7 +56,7 @@ Result<> simulate_rollout(const RolloutConfig& config) {
   ASSIGN_OR_RETURN(const auto client,
                    client::ApiClient::create({.controller_addresses = {fmt::format("127.0.0.1:{}", port)}}));
   const test::TemporaryDirectory directory;
-  const std::string output_directory = directory.get_path();
+  const std::string& output_directory = directory.get_path();
   v1::Rollout record = make_rollout(config, fleet);
   rollout::Observations observations;
   for (Duration report_time = 30min;

@@ -35,6 +35,21 @@ TEST_F(LargeFleetTest, AdmitsExactlyTheHostsThatFit) {
   EXPECT_LE(controller.plan_count, 14);
 }
 
+TEST_F(LargeFleetTest, HostsThatLackedCapacityAreDrainedTogetherOnceAndThenAlone) {
+  add_hosts(5, v1::ROLLOUT_HOST_STATE_DONE, true);
+  add_hosts(3, v1::ROLLOUT_HOST_STATE_PENDING);
+  rollout.set_wave_size(5);
+  for (int index = 5; index < 8; ++index) {
+    v1::RolloutHost& host = *rollout.mutable_hosts(index);
+    host.set_is_deferred(true);
+    host.set_attempt_count(index < 7 ? 1 : 2);
+    host.set_reason("vm large: no destination host has capacity");
+  }
+  run_steps(1);
+  EXPECT_EQ(count_hosts(rollout, v1::ROLLOUT_HOST_STATE_DRAINING), 2);
+  EXPECT_EQ(rollout.reason(), "host-7 is drained alone");
+}
+
 TEST_F(LargeFleetTest, ASoakListsTheVmsOfFewHosts) {
   add_hosts(1, v1::ROLLOUT_HOST_STATE_SOAKING);
   add_hosts(200, v1::ROLLOUT_HOST_STATE_PENDING);
