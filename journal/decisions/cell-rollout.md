@@ -32,7 +32,7 @@ Simulated with `rollout_simulation`, seed 1. It drives the real runner against a
 |---|---|---|
 | The wave doubles | 4.20 h, 1.092 moves for each VM | 6.99 h, 1.144 |
 | It quadruples | 3.70 h, 1.100 | 6.25 h, 1.094 |
-| Hosts that lacked capacity are drained together | @A@ | @B@ |
+| Hosts that lacked capacity are drained together | 3.43 h, 1.101 | 5.80 h, 1.094 |
 
 - Doubling takes eight rounds to reach 200 hosts, and the other 1,745 take nine. Faster growth leaves both bounds of a bad patch as they were: one host, or one wave. It does reach the second
   after fewer hosts have been tested, so only a wave above 64 has it.
