@@ -96,6 +96,7 @@ Add each new entry to this index. The grouping is model-labelled.
 - [The catalog as a log on storage](decisions/catalog-log.md)
 - [Keeping the catalog available, and continuing it after a loss](decisions/catalog-availability.md)
 - [Trusting the catalog: what was deleted, and the one check that remains](decisions/trusting-the-catalog.md)
+- [A control plane for thousands of hosts](decisions/control-plane-scale.md)
 - [Histories in the catalog](decisions/history-in-the-catalog.md)
 - [Commands that take effect after their failure](decisions/command-expiry.md)
 - [A command succeeds, is rejected, or is pending](decisions/command-outcomes.md)

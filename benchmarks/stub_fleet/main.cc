@@ -142,12 +142,12 @@ nlohmann::json take_description(const FleetModel& model, const EventLoops& loops
   visit_hosts(model, host_loops, [&](size_t host_index, Runtime& runtime) {
     hosts[host_index] = std::make_unique<StubHost>(runtime, model, host_index, hosts);
   });
-  std::cout << "ready" << std::endl;
+  std::cout << "ready\n" << std::flush;
   for (std::string line; std::getline(std::cin, line);) {
     if (line == "lose-zone") {
       model.zone_loss_time = server_loops->run_and_wait(0, []() -> Task<TimePoint> { co_return get_time(); });
     }
-    std::cout << take_description(model, host_loops, hosts) << std::endl;
+    std::cout << take_description(model, host_loops, hosts) << '\n' << std::flush;
   }
   // Each stub would have to be destroyed on its own event loop.
   std::_Exit(EXIT_SUCCESS);
