@@ -29,4 +29,4 @@
 - The idle profile is flat: system calls 23%, the registry 18%, witnesses 10%. The goal of 15% was missed on a busy machine, and not measured on a quiet one.
 - Reports share the normal queue with the migrations. With 3,300 hosts, many expire during a wave, and renew no run lease.
 - `vm list` describes every VM on the leader's thread.
-- The stub servers answer no probe, so the benchmark cannot show a recovery after hosts have been marked down. It has no TLS, and no zones.
+- In these runs the stub servers answered no probe, so none shows a recovery after hosts have been marked down. They had no TLS, and no zones.

@@ -15,8 +15,8 @@ namespace handoff {
 class Executor;
 class Waiter;
 
-// An executor with ready tasks of both priorities alternates between them. A task with many short steps then
-// does not wait for the whole backlog of the normal tasks at each, and neither priority starves.
+// After each step of high priority, the normal tasks run for as long, and at least one step. A task with many
+// short steps then does not wait for their whole backlog at each, and neither priority starves.
 enum class TaskPriority : uint8_t { kNormal, kHigh };
 
 namespace detail {
@@ -109,7 +109,7 @@ class Executor {
   TimePoint get_next_deadline() const;
 
   // Expires due timers, then resumes at most max_resume_count coroutines, and none after end_time except the
-  // first.
+  // first. A step of high priority and the normal tasks' equal time count as one.
   void run_ready_tasks(size_t max_resume_count, TimePoint end_time = kNoDeadline);
 
  private:
