@@ -105,7 +105,7 @@ def test_a_detached_disk_can_be_attached_after_a_reboot_beside_an_absent_server(
     assert read_after_takeover(cluster) == expected
 
 
-def test_a_rebooted_server_waits_for_the_absent_one_until_a_recovery(cluster):
+def test_a_rebooted_server_waits_for_the_absent_one_until_that_is_declared_lost(cluster):
     # Nobody knows where the logs of a crashed owner end.
     expected = write_flushed_data(connect_to_export(cluster.attach_new_disk("data")), MIB)
     cluster.wait_until_replicas_match()
@@ -113,9 +113,9 @@ def test_a_rebooted_server_waits_for_the_absent_one_until_a_recovery(cluster):
     pid = reboot_beside_absent_server(cluster)
     wait_until(lambda: "storage-0: unconfirmed" in cluster.expect_error(*TAKEOVER), "the takeover waits")
     assert "has reported" in cluster.expect_error("storage", "declare-lost", "storage-2")
-    cluster.wait_for_success("storage", "declare-lost", "storage-1")
     assert "storage-0: unconfirmed" in cluster.expect_error(*TAKEOVER)
-    recover_storage(cluster)
+    # The controller then recovers the logs without --accept-data-loss.
+    cluster.wait_for_success("storage", "declare-lost", "storage-1")
     assert read_after_takeover(cluster) == expected
     assert cluster.signal_nodes(signal.SIGCONT, "storage-1") == {pid}
     cluster.wait_until_replicas_match()
