@@ -148,6 +148,8 @@ class SharedFileGuest:
         directory.mkdir()
         shutil.copy(image, directory / "root.img")
         self._arguments = arguments.copy()
+        # The trace file is an inherited descriptor.
+        self._arguments[arguments.index("-D") + 1] = "/dev/null"
         self._arguments[arguments.index("-blockdev") + 1] = json.dumps(
             {"driver": "file", "node-name": "disk0", "filename": str(directory / "root.img"),
              "cache": {"direct": True}, "aio": "native"})

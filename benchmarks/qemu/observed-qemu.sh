@@ -8,7 +8,7 @@ arguments=("$@")
 for index in "${!arguments[@]}"; do
   [[ ${arguments[index]} != -pidfile ]] || directory=${arguments[index + 1]%/*}
 done
-if [[ -n ${QEMU_BOOT_ONLY_DEVICE:-} && $directory != */probe && ${arguments[-2]} != -incoming ]]; then
+if [[ -n ${QEMU_BOOT_ONLY_DEVICE:-} && $directory != */probe && " $* " != *" -incoming "* ]]; then
   arguments+=(-device "$QEMU_BOOT_ONLY_DEVICE")
 fi
 exec "${QEMU_PROGRAM:-qemu-system-x86_64}" "${arguments[@]}" -qmp "unix:$directory/observer,server=on,wait=off"

@@ -56,10 +56,10 @@ On an idle machine it had been 230, 146 and 144 ms. In the simulator, seeds 1 to
 
 Eight guests flushed over a link of 100 Mbit/s, and a quiet disk's 4 KiB flush took 3 to 17 s. A log queued all of its forwarded payloads at a window, which admitted them in order.
 
-| Change | Longest flush on real processes, one run |
+| Change | Longest flush on real processes, for each run |
 |---|---|
 | A window shares its bytes equally among the logs that wait | 0.31 s |
-| Also: above a network delay of 25 ms, a host shard's guest windows share one queue budget, instead of one each | 0.15 s |
+| Also: above a network delay of 25 ms, a host shard's guest windows share one queue budget, instead of one each | 0.15 s, 0.28 s |
 
-The rest is the bytes in flight, at least 64 KiB for each path. In the second run the quiet VM's migration was admitted, and aborted at the pause deadline; in the first it was refused.
+The machine was overloaded, and the second gain is within its noise; in simulation the longest flush fell from 323 to 158 ms. The rest is the bytes in flight, at least 64 KiB for each path. In the second run the quiet VM's migration was admitted, and aborted at the pause deadline; in the others it was refused.
 That abort, at a load average above 100, was not traced. Flushes do not yield to a final pass.
