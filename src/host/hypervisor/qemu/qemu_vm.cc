@@ -70,10 +70,10 @@ void QemuVm::initialize_adopted(const DetachedState& state) {
       co_await restore_gate();
     }
     std::ignore = co_await open_session(kNoCommandTimeout);
+    std::ignore = co_await condition_.refresh_panic_state();
     co_await adoption_->may_run.wait();
     co_await recover_run_state();
     adoption_.reset();
-    std::ignore = co_await condition_.refresh_panic_state();
     tasks_.spawn(watch_guest());
   });
 }
@@ -91,7 +91,17 @@ void QemuVm::continue_after_adoption() {
 Task<> QemuVm::recover_run_state() {
   const bool has_migrated = !(co_await query_status("query-migrate")).value_or("").empty();
   std::ignore = co_await wait_for_migration_end(adoption_->is_sending_externally);
-  std::ignore = co_await ensure_guest_runs(/*should_keep_pause=*/!needs_cont_);
+  const uint64_t previous_cont_count = cont_count_;
+  std::string status;
+  while ((status = (co_await query_status("query-status")).value_or("")) == "finish-migrate") {
+    co_await sleep_for(kStatusPollInterval);
+  }
+  // Requests fail until QEMU has reconnected, so only retry_failed_requests repeats a cont, with a delay.
+  if (status == "io-error") {
+    request_failed_.set_value(true);
+  } else if (is_resumable(status) && (status != "paused" || needs_cont_)) {
+    std::ignore = co_await send_cont(previous_cont_count, kNoCommandTimeout);
+  }
   std::ignore = co_await restore_pause();
   if (std::exchange(needs_cont_, false)) {
     notify_state_observer();
