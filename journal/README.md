@@ -103,6 +103,7 @@ Add each new entry to this index. The grouping is model-labelled.
 - [The outcomes of resizes and domain changes](decisions/resize-and-domain-outcomes.md)
 - [Reconciling ownership with hosts](decisions/ownership-reconciliation.md)
 - [Host health and automatic takeovers](decisions/host-health-and-takeovers.md)
+- [Zones, and the restarts after the loss of one](decisions/zones-and-restarts.md)
 - [A node is usable only if it answers at its address](decisions/node-reachability.md)
 
 ### Drains and operations

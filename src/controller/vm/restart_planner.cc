@@ -11,6 +11,8 @@ namespace {
 
 // The least time between two plans, for each VM in them. It bounds their share of the event loop.
 constexpr Duration kPlanIntervalPerVm = 25us;
+// With more waiting VMs, hundreds of hosts with a low load are reserved, and each search would skip them all.
+constexpr size_t kMaxSpreadVmCount = 2048;
 
 }  // namespace
 
@@ -114,7 +116,7 @@ void RestartPlanner::add_hints(const Group& group, PlacementHints& hints) const 
   const CapacityReservations& capacity = reservations_.capacity;
   hints.is_allowed = [&](const Host& host) { return capacity.has_unreserved_capacity(host, group); };
   // In a full cluster, the search for a host with less load would examine every host for each VM.
-  if (!capacity.is_complete() && capacity.has_reservation(group)) {
+  if ((!capacity.is_complete() || group_ids_.size() > kMaxSpreadVmCount) && capacity.has_reservation(group)) {
     hints.preferred_host = capacity.get_reserved_host(group);
   }
 }

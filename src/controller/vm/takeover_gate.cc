@@ -7,7 +7,8 @@
 namespace handoff::controller {
 namespace {
 
-constexpr Duration kFailedProbeLifetime = 5s;
+// Covers the restarts of a whole zone. A report of the host ends it.
+constexpr Duration kFailedProbeLifetime = 30s;
 // All VMs of a large outage share one pass over the hosts.
 constexpr Duration kOutageCacheDuration = 250ms;
 
@@ -179,7 +180,8 @@ Task<> TakeoverGate::probe_host(std::shared_ptr<Host> host) {
 
 Task<bool> TakeoverGate::is_group_confirmed(const Group& group, const Host& host) {
   if (const auto expiry = probe_expiry_times_.find(host.get_name());
-      expiry != probe_expiry_times_.end() && get_time() < expiry->second) {
+      expiry != probe_expiry_times_.end() && get_time() < expiry->second &&
+      host.reports.get_last_report_time() + kFailedProbeLifetime < expiry->second) {
     co_return false;
   }
   const Result<wire::HostStatus> status = co_await host_client_.probe_status(host);
