@@ -1,1 +1,2 @@
-handoff_add_library(handoff_test_fleet handoff_hook_client handoff_host handoff_test_cluster handoff_test_controller)
+handoff_add_library(handoff_test_fleet
+  handoff_cache_test_support handoff_hook_client handoff_host handoff_test_cluster handoff_test_controller)
