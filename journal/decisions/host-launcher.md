@@ -54,3 +54,4 @@ also keep the io_uring mappings, and with them the connections, and would double
 
 - A source that had restarted did not tell its destination, whose QEMU then lived until its idle timeout. The record now names the destination.
 - The launcher hides a failed check from a test that only looks at guests. The test fixture and the scenario runner now fail on a crash that nothing injected.
+- The adoption first reused the loop of an abort, which repeats `cont` until the guest runs. A domain that had not yet reconnected its disks stopped again about every 0.4 ms, and those events displaced a recorded panic from the log.
