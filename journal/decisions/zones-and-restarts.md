@@ -48,7 +48,7 @@ A plain best-fit packing would scatter the VMs of rebooted hosts after a power l
 | Each VM made one attempt, with two probes of storage, before it waited for its host. After 12 s, only 445 of 667 hosts had been through that. | A VM whose host's waits have not ended makes no attempt. |
 | The last restarts trickled in until 58 s. Each plan sorted VMs of one size differently, so a woken VM could lose its reservation before it used it. | A stable sort, and a VM with a reservation waits for no plan. |
 
-At 85% full, the last of about 2,450 restarts then ended after 24.2 and 25.2 s. Those runs also had `nice -n -10`, which the first lacked, so the gain of the two changes is not separated from
+At 85% full, the last of about 2,450 restarts then ended after 25.2, 24.2 and, with the changes below, 24.8 s. Those runs also had `nice -n -10`, which the first lacked, so the gain of the two changes is not separated from
 that. Two runs at normal priority, under a load average of 100 to 120, starved the controller: it marked surviving hosts down, and each return extended the grace period. One restarted 2,047 VMs
 within 33 s, and the other none within 60 s. Both preceded the change that marks no node down while the run queue is long.
 
