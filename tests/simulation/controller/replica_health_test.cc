@@ -70,7 +70,8 @@ TEST_F(ReplicaHealthTest, RebootOfAMemberAndOfTheSuccessorOfAnotherIsUnsafe) {
   fill_disk("data", kMiB, 'b');
   set_device_bandwidth(learner_index, 64 * kKiB);
   call_for_server("DecommissionStorageServer", members[0]);
-  ASSERT_TRUE(wait_until([&] { return get_server(members[0]).replica_count() == 1; }));
+  // The copy of the data log takes 16 s.
+  simulation.run_for(8s);
   const auto check = call<v1::StorageRebootCheck>(
       "CheckStorageReboot", fmt::format("names: ['storage-{}', 'storage-{}']", members[1], learner_index));
   ASSERT_FALSE(is_member("data", learner_index));

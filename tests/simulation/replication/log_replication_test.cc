@@ -318,11 +318,13 @@ TEST_F(LogReplicationTest, ImageReadsAreSpreadAndIncludeTheEndOfTheImport) {
     return storage.get_node(index).get_disk().get_statistics().read_count;
   };
   const std::array initial_counts = {get_read_count(0), get_read_count(1)};
-  for (int read_count = 0; read_count < 60; ++read_count) {
+  // Consecutive reads of 128 KiB go to one replica.
+  constexpr uint64_t kRunReadCount = 128 * kKiB / kBlockSize;
+  for (uint64_t read_count = 0; read_count < 60 * kRunReadCount; ++read_count) {
     EXPECT_EQ(second_host.run(read_version(*image, 0)).value(), 2);
   }
-  EXPECT_GE(get_read_count(0), initial_counts[0] + 10);
-  EXPECT_GE(get_read_count(1), initial_counts[1] + 10);
+  EXPECT_GE(get_read_count(0), initial_counts[0] + 10 * kRunReadCount);
+  EXPECT_GE(get_read_count(1), initial_counts[1] + 10 * kRunReadCount);
   EXPECT_ERROR(second_host.run(append_blocks(*image, 0, 3).wait()), ErrorCode::kNotOwner);
 }
 
