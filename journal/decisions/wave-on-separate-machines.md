@@ -63,3 +63,7 @@ runs 1 to 3. In those runs, 23 to 25 of the 26 longest pauses had a host that lo
 - The windows take scheduling delay for queueing, so a host with stolen CPU time sends at half the rate of the others, with idle cores.
   [A higher delay target](windows-on-separate-machines.md) buys drain time with pause time, and the pause matters more.
 - The devices are no limit here. The one machine's result was a property of its shared disk.
+
+## After the changes to scheduling, the relay and the flow control
+
+**Question.** On one machine, the shared disk varied more than those changes. Do they change the pause or the drain time when each server has its own device and link?
