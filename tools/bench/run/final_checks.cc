@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
+
 #include "protocol/enum_names.h"
 #include "tools/bench/run/guest_status.h"
 
@@ -92,6 +94,29 @@ Result<> verify_logs(RunContext& context, const v1::VerifyStorageRequest& reques
   return {};
 }
 
+bool is_daemon_crash(const Fault& fault) { return fault.kind == FaultKind::kDaemonCrash; }
+
+// Returns the log fields of the first restart of a host's daemon that no fault has caused. The API has only
+// the latest cause, which an injected crash would replace.
+std::optional<std::string> find_unexpected_crash(const Scenario& scenario, const cluster::Node& node) {
+  constexpr std::string_view kRestartMessage = "restarting the daemon: ";
+  if (node.role != cluster::NodeRole::kHost) {
+    return std::nullopt;
+  }
+  const bool expects_sigkill = std::ranges::any_of(scenario.faults, is_daemon_crash);
+  std::ifstream log(node.log_path);
+  for (std::string line; std::getline(log, line);) {
+    const size_t offset = line.find(kRestartMessage);
+    // A fault can stall an event loop, which the launcher treats as a hang.
+    const bool is_expected = (expects_sigkill && line.find("(SIGKILL)") != std::string::npos) ||
+                             (!scenario.faults.empty() && line.find("did not respond") != std::string::npos);
+    if (offset != std::string::npos && !is_expected) {
+      return line.substr(offset + kRestartMessage.size());
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Result<> restart_crashed_nodes(RunContext& context) {
@@ -103,12 +128,8 @@ Result<> restart_crashed_nodes(RunContext& context) {
     if (!node.pid) {
       context.record.lock()->add_errors(fmt::format("{} exited by itself; --dir keeps its log", node.name));
       RETURN_IF_ERROR(context.testbed.start_nodes({node.name}));
-    } else if (node.role == cluster::NodeRole::kHost && context.scenario.faults.empty()) {
-      const auto host = context.client.call(client::kGetHost, client::make_name_request(node.name));
-      if (host && host->crash_count() > 0) {
-        context.record.lock()->add_errors(
-            fmt::format("{} crashed by itself: {}", node.name, host->last_crash()));
-      }
+    } else if (const std::optional<std::string> cause = find_unexpected_crash(context.scenario, node)) {
+      context.record.lock()->add_errors(fmt::format("{} crashed by itself: {}", node.name, *cause));
     }
   }
   return {};
@@ -129,9 +150,7 @@ Result<> find_unresponsive_vms(RunContext& context) {
     return result;
   }));
   if (const auto record = context.record.lock();
-      record->vm_restart_count() > 0 &&
-      std::ranges::all_of(context.scenario.faults,
-                          [](const Fault& fault) { return fault.kind == FaultKind::kDaemonCrash; }) &&
+      record->vm_restart_count() > 0 && std::ranges::all_of(context.scenario.faults, is_daemon_crash) &&
       context.scenario.external_fault_duration == 0s) {
     record->add_errors(fmt::format(
         "VMs were restarted although the scenario has no fault that ends a guest: restart_count={}",
