@@ -139,6 +139,9 @@ TEST_F(ResizeTest, IsAtomicWheneverTheControllerCrashes) {
     // The new leader continues a pending resize, whose size record would make the export fail.
     ASSERT_TRUE(wait_until(
         [&] { return call<v1::CommandList>("ListCommands", "only_pending: true").commands().empty(); }));
+    const uint64_t final_size = get_disk().size();
+    ASSERT_TRUE(final_size == size || final_size == kNewSize) << delay.count();
+    ASSERT_OK(write_last_block(final_size));
     expect_data_and_delete_disk();
   }
   EXPECT_EQ(sizes, (std::set{kGiB, kNewSize}));

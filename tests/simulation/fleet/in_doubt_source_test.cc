@@ -33,7 +33,14 @@ TEST_F(InDoubtSourceTest, VmRestartsDuringThePartition) {
   EXPECT_OK(get_verdict());
 }
 
-// In a fleet of three, the two hosts would be most hosts, whose VMs do not restart.
+// The two failed hosts are most of the three, so only an operator restarts the VM.
+TEST_F(InDoubtSourceTest, OperatorRestartsTheVmOnceTheSourceIsPoweredOff) {
+  source.get_node().cut_power();
+  EXPECT_FALSE(wait_for_restart());
+  EXPECT_OK(run(start_vm(vm)));
+  EXPECT_EQ(vm.get_boot_count(), 2);
+}
+
 class InDoubtSourceOfFourHostsTest : public InDoubtSourceTest {
  protected:
   InDoubtSourceOfFourHostsTest() : InDoubtSourceTest({.host_count = 4}) {}

@@ -27,6 +27,7 @@ TEST_F(MetadataTest, DeposedLeaderWritesNothing) {
 
 TEST_F(MetadataTest, LeaseIsInvalidBeforeItExpiresAndIsThenGivenUp) {
   store.is_available = false;
+  EXPECT_TRUE(election.is_lease_valid());
   simulation.run_for(kLeaderLeaseDuration - simulation.get_elapsed_time());
   EXPECT_FALSE(election.is_lease_valid());
   simulation.run(election.wait_until_lost());
@@ -97,7 +98,7 @@ TEST_F(MetadataTest, RefusesToLoadAnotherFormatVersionOrADamagedRecord) {
 
 TEST_F(MetadataTest, AControllerIsListedWheneverItsEarlierRegistrationExpires) {
   store.delay = 200ms;
-  for (Duration downtime = 3s; downtime < kLeaderLeaseDuration; downtime += 100ms) {
+  for (Duration downtime = kLeaderLeaseDuration - 2s; downtime < kLeaderLeaseDuration; downtime += 100ms) {
     const auto campaign_for = [&](LeaderElection& standby, Duration duration) {
       EXPECT_ERROR(simulation.run(run_with_timeout(standby.acquire_leadership(false), duration, "campaign")),
                    ErrorCode::kTimeout);
