@@ -9,11 +9,12 @@ def get_vm_states(cluster):
     return {vm["name"]: vm["state"] for vm in cluster.run_json("vm", "list")["vms"]}
 
 
-def wait_for_verdict(cluster, expected_verdict):
-    """Returns the problems."""
+def wait_for_verdict(cluster, expected_verdict, *expected_problems):
+    """Returns all problems. Another problem can cause the verdict before expected_problems appear."""
     def find_status():
         status = cluster.run_json("cluster", "status")
-        return status["verdict"] == expected_verdict and status
+        has_problems = set(expected_problems) <= set(status["problems"])
+        return status["verdict"] == expected_verdict and has_problems and status
 
     return wait_until(find_status, f"the cluster is {expected_verdict}")["problems"]
 
@@ -27,9 +28,10 @@ def test_status_begins_with_a_verdict_and_has_the_versions(make_cluster):
     assert {node["version"] for node in cluster.get_nodes().values() if node["role"] != "etcd"} == {version}
 
     cluster.kill_nodes("storage-2")
-    assert "storage down: storage-2" in wait_for_verdict(cluster, "degraded")
+    wait_for_verdict(cluster, "degraded", "storage down: storage-2")
     cluster.kill_nodes("host-0")
-    assert wait_for_verdict(cluster, "critical")[0] == "VMs that should run and are not served: 1"
+    expected_problem = "VMs that should run and are not served: 1"
+    assert wait_for_verdict(cluster, "critical", expected_problem)[0] == expected_problem
     cluster.kill_nodes("controller-0")
     assert "critical:\n  - no controller answers" in cluster.run_text("cluster", "status").stdout
 
@@ -55,6 +57,9 @@ def test_a_site_starts_the_vms_that_ran_although_a_server_stays_down(make_cluste
     cluster.kill_nodes("storage-2")
     assert set(get_vm_states(cluster).values()) == {"stopped"}
     assert "VMs that wait for 'handoff cluster start': 2" in cluster.run_json("cluster", "status")["problems"]
+    # A read-only catalog would fail the command after its short timeout.
+    wait_until(lambda: not cluster.run_json("cluster", "status")["catalog"]["is_read_only"],
+               "the catalog is writable")
     assert cluster.run_json("cluster", "start", "--timeout", "1s")["started_vm_count"] == 2
     assert get_vm_states(cluster) == {"linux": "running", "load": "running", "parked": "stopped"}
     assert guest.wait_for_boot()["recovered_version"] >= synced_version

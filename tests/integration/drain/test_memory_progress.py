@@ -1,7 +1,6 @@
 """What the status, the metrics, the dry run and the report show about the RAM of a QEMU guest."""
 
 import re
-from urllib.request import ProxyHandler, build_opener
 
 import pytest
 
@@ -12,9 +11,7 @@ LIMIT_BYTES_PER_SECOND = 1 << 20
 
 
 def read_controller_metrics(cluster):
-    address = cluster.get_nodes()["controller-0"]["metrics_address"]
-    with build_opener(ProxyHandler({})).open(f"http://{address}/metrics") as response:
-        samples = re.findall(r"^handoff_controller_(\S+) (\S+)$", response.read().decode(), re.M)
+    samples = re.findall(r"^handoff_controller_(\S+) (\S+)$", cluster.read_metrics("controller-0"), re.M)
     return {name: float(value) for name, value in samples}
 
 

@@ -3,7 +3,6 @@
 import re
 import socket
 from pathlib import Path
-from urllib.request import ProxyHandler, build_opener
 
 import pytest
 
@@ -16,9 +15,7 @@ PR_SET_THP_DISABLE = 41
 
 
 def read_host_counter(cluster, host, name):
-    address = cluster.get_nodes()[host]["metrics_address"]
-    with build_opener(ProxyHandler({})).open(f"http://{address}/metrics") as response:
-        return float(re.search(rf"^handoff_host_{name}_total (\S+)$", response.read().decode(), re.M)[1])
+    return float(re.search(rf"^handoff_host_{name}_total (\S+)$", cluster.read_metrics(host), re.M)[1])
 
 
 def migrate_vm(cluster, host, *options):
@@ -41,7 +38,7 @@ def test_only_a_source_with_compression_shrinks_the_ram_and_the_estimate(make_cl
     migrate_vm(cluster, "host-1")
     assert read_host_counter(cluster, "host-0", "memory_compression_saved_bytes") > 64 * MIB
     assert read_host_counter(cluster, "host-0", "migration_sent_bytes") < 64 * MIB
-    assert estimate_seconds("host-1") >= 32
+    wait_until(lambda: estimate_seconds("host-1") >= 32, "the new host has reported the VM's RAM")
     migrate_vm(cluster, "host-0")
     assert read_host_counter(cluster, "host-1", "memory_compression_saved_bytes") == 0
     assert read_host_counter(cluster, "host-1", "migration_sent_bytes") >= 128 * MIB

@@ -73,7 +73,7 @@ def test_a_crash_loses_no_guest_and_no_write_and_is_reported(make_cluster, signa
 
 def test_the_next_daemon_needs_no_controller_and_a_stop_flushes_what_it_has_recovered(make_cluster):
     cluster = start_cluster(make_cluster)
-    cluster.expects_daemon_crashes = True
+    cluster.expected_crash_signals.add(signal.SIGKILL)
     attachment, contents = write_unflushed_data(cluster)
     host = cluster.get_nodes()["host-0"]
     cluster.kill_nodes("controller-0")
@@ -91,7 +91,7 @@ def test_the_next_daemon_needs_no_controller_and_a_stop_flushes_what_it_has_reco
 
 def test_the_next_daemon_discards_a_disk_that_another_host_has_taken_over(make_cluster):
     cluster = start_cluster(make_cluster)
-    cluster.expects_daemon_crashes = True
+    cluster.expected_crash_signals.add(signal.SIGKILL)
     write_unflushed_data(cluster)
     host = cluster.get_nodes()["host-0"]
     os.kill(host["pid"], signal.SIGSTOP)
@@ -151,7 +151,7 @@ def test_a_reload_neither_flushes_nor_loses_the_cache_and_survives_a_broken_prog
     wait_until(lambda: cluster.get_nodes()["host-0"]["state"] == "up", "the controller knows the new daemon")
     assert cluster.run_json("host", "show", "host-0")["crash_count"] == 0
 
-    cluster.expects_daemon_crashes = True
+    cluster.expected_crash_exit_codes.add(1)
     program = directory / "handoff-host"
     program.unlink()
     program.symlink_to(shutil.which("false"))

@@ -28,11 +28,13 @@ def test_lost_zone_restarts_vms_by_priority_and_rebalance_refills_it(make_cluste
     assert cluster.run_json("cluster", "kill", "zone-2")["killed_nodes"] == ["storage-2", "host-2"]
     wait_until(lambda: count_vms_by_host(cluster) == {"host-0": 3, "host-1": 3}, "two VMs have restarted")
     wait_until(lambda: cluster.run_json("cluster", "status")["lost_zones"] == ["zone-2"], "the zone is lost")
-    assert "no destination host has capacity" in cluster.run_json("vm", "show", "build")["reason"]
+    wait_until(
+        lambda: "no destination host has capacity" in cluster.run_json("vm", "show", "build")["reason"],
+        "the VM with the low priority waits for capacity")
 
     cluster.run_json("vm", "delete", "build", "--discard-unflushed")
     cluster.start()
-    assert cluster.run_json("cluster", "status")["lost_zones"] == []
+    wait_until(lambda: cluster.run_json("cluster", "status")["lost_zones"] == [], "the zone has returned")
     assert len(cluster.run_json("host", "rebalance", "--dry-run")["moves"]) == 2
     result = cluster.run_json("host", "rebalance", "--pause-deadline", "10s")
     assert (result["completed_count"], result["failed_count"], result["cross_zone_move_count"]) == (2, 0, 2)

@@ -45,9 +45,10 @@ def inject_fault(guest, links, fault, target):
     libvirtd = guest.source if side == "source" else guest.destination
     nodes = {"host": [libvirtd.host_name], "": ["storage-0", "storage-1"]}.get(program, [])
     pids = [guest.nodes[name]["pid"] for name in nodes]
-    pids += [guest.nodes[name]["daemon_pid"] for name in nodes if program == "host"]
+    # A graceful restart signals only the launcher, as systemd does.
+    pids += [guest.nodes[name]["daemon_pid"] for name in nodes if program == "host" and fault != "restart"]
     if program == "daemon":
-        guest.cluster.expects_daemon_crashes = True
+        guest.cluster.expected_crash_signals.add(SIGNALS[fault])
         pids.append(guest.nodes[libvirtd.host_name]["daemon_pid"])
     pids += libvirtd.list_qemu_pids() if program == "qemu" else []
     pids += [libvirtd.get_pid()] if program == "libvirtd" else []

@@ -32,7 +32,9 @@ class Cluster(Cli):
         self.config_path = self.directory / "config.toml"
         self.state_path = self.directory / "cluster.state"
         self.history_directory = self.directory / "history"
-        self.expects_daemon_crashes = False
+        # The signals with which the test ends daemons of hosts, and the exit codes that it provokes.
+        self.expected_crash_signals = set()
+        self.expected_crash_exit_codes = set()
         super().__init__(self.config_path, program_directory)
 
     def start(self, *arguments, **run_options):
@@ -99,7 +101,7 @@ class Cluster(Cli):
 
     def crash_daemon(self, host, signal_number=signal.SIGKILL):
         """Signals a host's daemon, and waits until the controller has heard from the next one."""
-        self.expects_daemon_crashes = True
+        self.expected_crash_signals.add(signal_number)
         incarnation = self.run_json("host", "show", host)["incarnation"]
         os.kill(self.get_daemon_pid(host), signal_number)
         wait_until(lambda: self.run_json("host", "show", host)["incarnation"] != incarnation,
@@ -107,9 +109,12 @@ class Cluster(Cli):
 
     def assert_no_unexpected_crash(self):
         """The launcher would hide a failed check in a host's daemon from most tests."""
-        for path in [] if self.expects_daemon_crashes else self.directory.glob("logs/host-*.log"):
+        expected_causes = {f"was ended by signal {int(number)}" for number in self.expected_crash_signals}
+        expected_causes |= {f"exited with code {code}" for code in self.expected_crash_exit_codes}
+        for path in self.directory.glob("logs/host-*.log"):
             log = path.read_text(errors="replace")
-            assert not re.findall(r'restarting the daemon: cause="the daemon .*', log), path
+            causes = re.findall(r'restarting the daemon: cause="the daemon ([^"(]*[^"( ])', log)
+            assert set(causes) <= expected_causes, f"{path} has the crashes {causes}"
 
     def wipe_node(self, name):
         """Kills a node, deletes its data directory, and starts every node that is down."""
