@@ -85,6 +85,15 @@ void Injection::add_rules() {
   if (fault_.direction != Direction::kOutbound) {
     add_rule(peers_, targets_);
   }
+  // No proxy is between two etcd members, so a member that would lose its quorum loses its clients instead.
+  const Fleet& fleet = context_.scenario.fleet;
+  if (const NodeNames members = list_etcd_members_without_quorum(fleet, targets_, peers_);
+      !members.empty() && fault_.kind != FaultKind::kSlow) {
+    const std::vector<std::string> names = fleet.list_node_names(cluster::NodeRole::kController);
+    const NodeNames controllers(names.begin(), names.end());
+    add_rule(controllers, members);
+    add_rule(members, controllers);
+  }
 }
 
 void Injection::remove_rules() {

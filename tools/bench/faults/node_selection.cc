@@ -78,4 +78,20 @@ Result<NodeNames> select_nodes(const RunContext& context, const std::vector<Node
   return names;
 }
 
+NodeNames list_etcd_members_without_quorum(const Fleet& fleet, const NodeNames& targets,
+                                           const NodeNames& peers) {
+  const std::vector<std::string> members = fleet.list_node_names(NodeRole::kEtcd);
+  NodeNames names;
+  for (const std::string& member : members) {
+    const size_t reachable_count = std::ranges::count_if(members, [&](const std::string& other) {
+      return !(targets.contains(member) && peers.contains(other)) &&
+             !(peers.contains(member) && targets.contains(other));
+    });
+    if (2 * reachable_count <= members.size()) {
+      names.insert(member);
+    }
+  }
+  return names;
+}
+
 }  // namespace handoff::bench

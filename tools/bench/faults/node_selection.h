@@ -13,4 +13,8 @@ using NodeNames = std::set<std::string>;
 Result<NodeNames> select_nodes(const RunContext& context, const std::vector<NodeSelector>& selectors,
                                const v1::Migration& migration, std::mt19937_64& random);
 
+// Returns the etcd members that reach no majority while nothing passes between `targets` and `peers`.
+NodeNames list_etcd_members_without_quorum(const Fleet& fleet, const NodeNames& targets,
+                                           const NodeNames& peers);
+
 }  // namespace handoff::bench
