@@ -29,10 +29,19 @@ bool DeferredRestarts::try_defer_attempt(Group& group) {
   if (waits) {
     return false;
   }
-  group.reason = waits.error().message;
+  record_host_wait(group, *host, waits.error());
   group.awaited_host = host->get_name();
-  planner_.add_vm(group);
   return try_defer_restart(group);
+}
+
+// The reservation of a VM that waits for an operator would keep another VM down.
+void DeferredRestarts::record_host_wait(Group& group, const Host& host, const Error& cause) {
+  group.reason = cause.message;
+  if (takeover_gate_.has_vanished_with_most_hosts(host)) {
+    planner_.remove_vm(group.get_id());
+  } else {
+    planner_.add_vm(group);
+  }
 }
 
 bool DeferredRestarts::try_defer_restart(const Group& group) {
@@ -76,10 +85,15 @@ void DeferredRestarts::check_host_waits() {
       std::ranges::for_each(std::exchange(group_ids, {}), request_reconciliation_);
     } else if (const Result<> waits = takeover_gate_.check_host_waits(*host); !waits) {
       end_waits(group_ids, [&](Group& group) {
-        group.reason = waits.error().message;
+        record_host_wait(group, *host, waits.error());
         return true;
       });
     } else {
+      // New hosts end an outage of most hosts without a grace period, in which its VMs would join the plan.
+      end_waits(group_ids, [this](const Group& group) {
+        planner_.add_vm(group);
+        return true;
+      });
       tasks_.spawn(end_host_wait(host, std::exchange(group_ids, {})));
     }
     entry = group_ids.empty() ? ids_by_host_.erase(entry) : std::next(entry);

@@ -21,6 +21,7 @@ class DeferredRestarts {
  private:
   using GroupIds = std::set<GroupId>;
 
+  void record_host_wait(Group& group, const Host& host, const Error& cause);
   Task<> check_waits_forever();
   void check_host_waits();
   Task<> end_host_wait(std::shared_ptr<Host> host, GroupIds group_ids);

@@ -85,6 +85,11 @@ Result<> TakeoverGate::check_host_waits(const Host& host) {
   return check_lease_has_ended(host.get_name(), run_leases_.get_end_time(host.get_name()));
 }
 
+bool TakeoverGate::has_vanished_with_most_hosts(const Host& host) {
+  const Outage& outage = find_outage(host);
+  return outage.recent_down_host_count > std::max<size_t>(reporting_host_count_, 1);
+}
+
 Result<> TakeoverGate::check_outage_grace_periods(const Host& host) {
   const Duration grace_period = context_.options.takeover_grace_period;
   if (get_time() < term_start_time_ + grace_period) {
@@ -92,8 +97,8 @@ Result<> TakeoverGate::check_outage_grace_periods(const Host& host) {
                       "host {} is down; the restart waits until the controller has led for {}",
                       host.get_name(), format_duration(grace_period));
   }
-  const Outage& outage = find_outage(host);
-  if (outage.recent_down_host_count > std::max<size_t>(reporting_host_count_, 1)) {
+  const Outage outage = find_outage(host);
+  if (has_vanished_with_most_hosts(host)) {
     return make_error(
         ErrorCode::kUnavailable,
         "host {} is down; no VM restarts by itself, because {} hosts vanished at once and only {} "

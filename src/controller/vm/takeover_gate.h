@@ -25,6 +25,8 @@ class TakeoverGate {
   Result<> check_inherited_run_leases(const Group& group) const;
   // The waits of an automatic restart that all VMs of a host share. Precondition: the host has timed out.
   Result<> check_host_waits(const Host& host);
+  // If so, its waits do not end by themselves. Precondition: the host has timed out.
+  bool has_vanished_with_most_hosts(const Host& host);
   // If the host does not answer, the takeovers of the next seconds need not each wait for a probe.
   // Precondition: check_host_waits has succeeded.
   Task<> probe_host(std::shared_ptr<Host> host);

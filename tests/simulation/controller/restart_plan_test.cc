@@ -99,6 +99,31 @@ TEST_F(RestartPlanTest, VmWithALiveOwnerKeepsNoCapacityFromAnother) {
   EXPECT_EQ(guests.boot_counts["hidden"], 1);
 }
 
+TEST_F(RestartPlanTest, OutageOfMostHostsKeepsNoCapacityFromAnotherVm) {
+  add_vm("hidden", "host-0", 8 * kGiB, "restart_priority: RESTART_PRIORITY_HIGH");
+  add_vm("failed", "host-3", 8 * kGiB);
+  disconnect_from_controllers({&hosts[0].get_node(), &hosts[1].get_node(), &hosts[2].get_node()});
+  simulation.run_for(30s);
+  hosts[3].get_node().cut_power();
+  hosts[3].get_node().restart();
+  simulation.run_for(15s);
+  expect_running("failed", 2);
+  EXPECT_EQ(guests.boot_counts["hidden"], 1);
+}
+
+TEST_F(RestartPlanTest, PriorityDecidesAfterAnOutageOfMostHostsHasShrunk) {
+  add_vm("low", "host-0", 8 * kGiB, "restart_priority: RESTART_PRIORITY_LOW");
+  add_vm("critical", "host-1", 8 * kGiB, "restart_priority: RESTART_PRIORITY_CRITICAL");
+  add_vm("running", "host-3", 8 * kGiB);
+  for (const size_t index : {0, 1, 2}) {
+    hosts[index].get_node().cut_power();
+  }
+  simulation.run_for(30s);
+  hosts[2].get_node().restart();
+  simulation.run_for(20s);
+  EXPECT_THAT(list_vms_not_running(), testing::ElementsAre("low"));
+}
+
 TEST_F(RestartPlanTest, RunningDrainKeepsItsCapacity) {
   add_small_vms("host-0", 8, 2 * kGiB);
   add_small_vms("host-1", 4, 2 * kGiB);
