@@ -24,7 +24,7 @@ sys.path[1:1] = [str(Path(__file__).resolve().parents[1] / name)
 
 from data_path.ceph import Ceph  # noqa: E402
 from data_path.system import DISK_COUNT, MIB, REPOSITORY, Settings, run_command  # noqa: E402
-from drain.guest import (BRIDGE, CLIENT_ADDRESS, LoadedGuest, Workload, list_stop_durations_ms,  # noqa: E402
+from drain.guest import (BRIDGE, CLIENT_ADDRESS, LoadedGuest, Workload, list_stops,  # noqa: E402
                          write_tracing_launcher)
 from drain.handoff import Handoff  # noqa: E402
 from drain.plain_qemu import CephQemu, FileQemu, ZstdFileQemu  # noqa: E402
@@ -77,7 +77,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--programs", type=Path, default=REPOSITORY / "build/bin", help="handoff programs")
     parser.add_argument("--baseline-programs", type=Path, help="adds another build as the system 'baseline'")
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"), help="a directory on the device")
-    parser.add_argument("--json", type=Path, metavar="FILE", help="also write every measurement to FILE")
+    parser.add_argument("--json", type=Path, metavar="FILE",
+                        help="also write every measurement and timeline to FILE")
     options = parser.parse_args()
     if options.runs < 1 or options.memory_mib < 2 * RESERVED_MEBIBYTES:
         parser.error(f"--runs must be positive, and --memory-mib at least {2 * RESERVED_MEBIBYTES}")
@@ -176,6 +177,8 @@ def measure_drain(system: System, workload: Workload, baseline_seconds: float) -
             end_time = time.time()
     system.finish_drain()
     trace_directory = system.environment.qemu_program.parent
+    stops = [(guest, *stop) for guest in guests
+             for stop in list_stops(trace_directory, guest.name, start_time)]
     return {
         "drain_seconds": [drain_end_time - start_time],
         "floor_seconds": system.get_floor_seconds(),
@@ -183,9 +186,15 @@ def measure_drain(system: System, workload: Workload, baseline_seconds: float) -
         "ping_gap_ms": [pings.get_longest_gap_ms(guest.address, start_time + offset, end_time + offset)
                         for guest in guests],
         "write_stall_ms": [guest.get_longest_stall_ms(start_time, end_time) for guest in guests],
-        "stop_to_resume_ms": [
-            duration for guest in guests
-            for duration in list_stop_durations_ms(trace_directory, guest.name, start_time)],
+        "stop_to_resume_ms": [1000 * (resume_time - stop_time) for _, stop_time, resume_time in stops],
+        "timeline_ms": {
+            guest.name: {"stop": 1000 * (stop_time - start_time),
+                         "resume": 1000 * (resume_time - start_time),
+                         "lag_at_stop": guest.get_write_lag_ms(workload, start_time, stop_time),
+                         "lag_at_end": guest.get_write_lag_ms(workload, start_time, drain_end_time),
+                         "lag_after_settling": guest.get_write_lag_ms(workload, start_time, end_time)}
+            for guest, stop_time, resume_time in stops},
+        "phases_ms": system.list_phase_times_ms(start_time),
         "ping_gap_before_ms": [pings.get_longest_gap_ms(guest.address, baseline[0] + offset,
                                                         baseline[1] + offset)
                                for guest in guests],

@@ -79,6 +79,11 @@ class LoadedGuest(DebianGuest):
     def get_write_rate(self, start_time: float, end_time: float) -> float:
         return sum(start_time < time < end_time for time in self.write_times) / (end_time - start_time)
 
+    def get_write_lag_ms(self, workload: Workload, start_time: float, end_time: float) -> float:
+        """Returns how far the guest fell behind its schedule of writes between start_time and end_time."""
+        completed_share = self.get_write_rate(start_time, end_time) / workload.writes_per_second
+        return 1000 * (end_time - start_time) * (1 - completed_share)
+
     def _write_line(self, line: str) -> None:
         assert self._process.stdin
         self._process.stdin.write(f"{line}\n".encode())
@@ -108,10 +113,10 @@ exec "{qemu_program}" "$@" -msg timestamp=on -trace runstate_set -D "{directory}
     return path
 
 
-def list_stop_durations_ms(trace_directory: Path, guest_name: str, start_time: float) -> list[float]:
-    """Returns the time from each stop for a migration, aborted ones included, until the guest ran again."""
+def list_stops(trace_directory: Path, guest_name: str, start_time: float) -> list[tuple[float, float]]:
+    """Returns the time of each stop for a migration, aborted ones included, and of the following resume."""
     changes = sorted((float(time), state) for path in trace_directory.glob(f"{guest_name}.*")
                      for time, state in RUN_STATE_PATTERN.findall(path.read_text())
                      if float(time) > start_time and state in ("finish-migrate", "running"))
-    return [1000 * (resume_time - stop_time) for (stop_time, state), (resume_time, _) in pairwise(changes)
+    return [(stop_time, resume_time) for (stop_time, state), (resume_time, _) in pairwise(changes)
             if state == "finish-migrate"]

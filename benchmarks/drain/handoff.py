@@ -2,6 +2,8 @@
 import contextlib
 import json
 from collections.abc import Callable
+from datetime import datetime
+from itertools import accumulate
 from pathlib import Path
 from typing import Any
 
@@ -55,6 +57,16 @@ class Handoff(System):
 
     def get_floor_seconds(self) -> float | None:
         return float(self.last_drain["drain_floor_seconds"]) or None
+
+    def list_phase_times_ms(self, start_time: float) -> dict[str, dict[str, float]]:
+        times = {}
+        for migration in self.run_cli("migration", "list")["migrations"]:
+            if migration["drain_id"] == self.last_drain["id"]:
+                durations = migration["phase_durations_ms"]
+                offset_ms = 1000 * (datetime.fromisoformat(migration["start_time"]).timestamp() - start_time)
+                times[migration["vm"]] = dict(zip([*durations, "end"],
+                                                  accumulate(durations.values(), initial=offset_ms)))
+        return times
 
     def finish_drain(self) -> None:
         self.run_cli("host", "uncordon", self.hosts[1])

@@ -56,6 +56,10 @@ class System(abc.ABC):
         """Returns the time that the link needs for the last drain's uncompressed data, if that is known."""
         return None
 
+    def list_phase_times_ms(self, start_time: float) -> dict[str, dict[str, float]]:
+        """Returns, by guest name, when each phase of its last migration started, relative to start_time."""
+        return {}
+
     def finish_drain(self) -> None:
         """Prepares the next drain."""
 
