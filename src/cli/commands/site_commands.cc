@@ -184,7 +184,7 @@ Result<Output> shut_down_site(Invocation& invocation) {
   }
   return output.set_text(
       output.format_text() +
-      "\nEvery write is on storage. Power off the hosts, then the control machines, then the storage "
+      "\nEvery disk is closed. Power off the hosts, then the control machines, then the storage "
       "servers.\nAfter the next power-on, run 'handoff cluster start'.\n");
 }
 

@@ -115,7 +115,7 @@ Result<> advance_patched_host(RolloutStep& step, v1::RolloutHost& host) {
     default:
       return {};
   }
-  ASSIGN_OR_RETURN(const bool is_waiting, wait_for_zone(step, host));
+  ASSIGN_OR_RETURN(const bool is_waiting, wait_for_outage(step, host));
   return is_waiting ? Result<>() : advance(step, host);
 }
 

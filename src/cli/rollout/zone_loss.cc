@@ -33,12 +33,20 @@ std::set<std::string> list_failed_zones(const v1::Rollout& rollout, const v1::Cl
   return names;
 }
 
-Result<bool> has_zone_failed(RolloutStep& step, const std::string& zone) {
+// Returns "the site" or "zone NAME" if the node can have gone down with that, or an empty string.
+Result<std::string> find_outage(RolloutStep& step, const v1::RolloutHost& host, const std::string& zone) {
+  ASSIGN_OR_RETURN(const v1::ClusterStatus* const status, step.fetch_cluster_status());
+  // The marks last from `cluster shutdown`, which requires the pause, until `cluster start`.
+  if (step.rollout.is_paused() && status->marked_vm_count() > 0) {
+    return "the site";
+  }
   if (!step.failed_zones) {
-    ASSIGN_OR_RETURN(const v1::ClusterStatus* const status, step.fetch_cluster_status());
     step.failed_zones = list_failed_zones(step.rollout, *status);
   }
-  return step.failed_zones->contains(zone);
+  // Controllers and etcd members report no zone, so they can be in any.
+  const bool is_zone_unknown = get_role(host) == "controller" || get_role(host) == "etcd";
+  const auto failed_zone = is_zone_unknown ? step.failed_zones->begin() : step.failed_zones->find(zone);
+  return failed_zone == step.failed_zones->end() ? "" : "zone " + *failed_zone;
 }
 
 }  // namespace
@@ -49,10 +57,10 @@ Result<std::string> describe_lost_zone(RolloutStep& step) {
                                       : fmt::format("zone {} is lost", fmt::join(status->lost_zones(), ", "));
 }
 
-Result<bool> wait_for_zone(RolloutStep& step, v1::RolloutHost& host) {
+Result<bool> wait_for_outage(RolloutStep& step, v1::RolloutHost& host) {
   const v1::Host& reported = step.reported_hosts[host.name()];
   HostObservation& observation = step.get_observation(host);
-  if (reported.state() == v1::NODE_STATE_UP || reported.zone().empty() || step.rollout.is_cancelled()) {
+  if (reported.state() == v1::NODE_STATE_UP || step.rollout.is_cancelled()) {
     if (host.is_zone_lost()) {
       host.clear_is_zone_lost();
       observation = {.attempt_count = host.attempt_count(), .state = host.state()};
@@ -60,20 +68,20 @@ Result<bool> wait_for_zone(RolloutStep& step, v1::RolloutHost& host) {
     }
     return false;
   }
-  ASSIGN_OR_RETURN(const bool has_failed, has_zone_failed(step, reported.zone()));
-  if (!has_failed && !host.is_zone_lost()) {
+  ASSIGN_OR_RETURN(const std::string outage, find_outage(step, host, reported.zone()));
+  if (outage.empty() && !host.is_zone_lost()) {
     return false;
   }
   const Duration timeout(step.rollout.health_timeout_ns());
-  if (has_failed) {
+  if (!outage.empty()) {
     observation.state_duration = 0s;
+    host.set_reason("it went down with " + outage);
   } else if (observation.state_duration > timeout) {
-    fail_host(host, fmt::format("{} after zone {} had returned, {}", format_duration(timeout),
-                                reported.zone(), describe_unhealthy_host(host, reported)));
+    fail_host(host, fmt::format("{} after the outage had ended, {}", format_duration(timeout),
+                                describe_unhealthy_host(host, reported)));
     return true;
   }
   host.set_is_zone_lost(true);
-  host.set_reason(fmt::format("it went down with zone {}", reported.zone()));
   if (host.state() == v1::ROLLOUT_HOST_STATE_DONE) {
     host.set_state(v1::ROLLOUT_HOST_STATE_UNHEALTHY);
   }

@@ -80,6 +80,44 @@ TEST_F(ZoneLossTest, AHostThatDoesNotReturnWithItsZoneFailsAfterTheHealthTimeout
   EXPECT_EQ(list_states()[1], "done");
 }
 
+TEST_F(ZoneLossTest, PatchedControllersAndEtcdMembersWaitAlthoughTheyReportNoZone) {
+  // The status omits a controller that is down.
+  for (const char* name : {"controller/a", "etcd/a"}) {
+    v1::RolloutHost& entry = *rollout.add_hosts();
+    entry.set_name(name);
+    entry.set_state(v1::ROLLOUT_HOST_STATE_DONE);
+    entry.set_command_start_time_ns(1);
+  }
+  v1::Node& member = *controller.cluster_status.add_nodes();
+  member.set_role("etcd");
+  member.set_name("a");
+  member.set_state(v1::NODE_STATE_DOWN);
+  cut_power({"host-0", "host-1", "host-3"});
+  run_steps(20, 1h);
+  EXPECT_THAT(list_states(),
+              ElementsAre("unhealthy", "unhealthy", "pending", "pending", "unhealthy", "unhealthy"));
+  restore_power({"host-0", "host-1", "host-3"});
+  member.set_state(v1::NODE_STATE_UP);
+  run_steps(65);
+  EXPECT_EQ(list_states()[4], "failed");
+  EXPECT_EQ(list_states()[5], "done");
+}
+
+TEST_F(ZoneLossTest, APausedRolloutFailsNoHostOfASiteThatIsShutDown) {
+  rollout.set_is_paused(true);
+  controller.cluster_status.set_marked_vm_count(1);
+  for (auto& [name, host] : controller.hosts) {
+    host.clear_zone();
+    host.set_state(v1::NODE_STATE_DOWN);
+  }
+  run_steps(20, 1h);
+  EXPECT_THAT(list_states(), ElementsAre("unhealthy", "unhealthy", "pending", "pending"));
+  restore_power({"host-1", "host-2", "host-3"});
+  controller.cluster_status.clear_marked_vm_count();
+  run_steps(65);
+  EXPECT_THAT(list_states(), ElementsAre("failed", "done", "pending", "pending"));
+}
+
 TEST_F(ZoneLossTest, APatchThatStopsMostOfAZoneFailsItsHosts) {
   cut_power({"host-0", "host-1"});
   run_steps(15);
