@@ -28,7 +28,7 @@ struct DaemonConfig {
   config::Table keys;
 };
 
-// Returns the first line of the program's output. Fails with that line unless the exit code is 0.
+// Returns the first line of the program's output. Fails with that line unless it exits with 0 within 10 s.
 Result<std::string> run_program(std::vector<std::string> arguments);
 
 // machine_checks.cc

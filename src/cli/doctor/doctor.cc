@@ -13,6 +13,8 @@
 namespace handoff::doctor {
 namespace {
 
+constexpr char kProgramTimeout[] = "10s";
+
 Finding make_finding(const Result<Finding>& result) {
   return result ? *result : Finding{Outcome::kFailed, result.error().message};
 }
@@ -54,8 +56,9 @@ Result<std::string> run_program(std::vector<std::string> arguments) {
     return make_system_error(errno, "memfd_create");
   }
   const std::string output_path = fmt::format("/proc/self/fd/{}", output.get());
-  ASSIGN_OR_RETURN(const pid_t pid,
-                   uring::spawn_process({.arguments = arguments, .output_path = output_path}));
+  std::vector<std::string> command{"timeout", "--verbose", "--signal=KILL", kProgramTimeout};
+  command.insert(command.end(), arguments.begin(), arguments.end());
+  ASSIGN_OR_RETURN(const pid_t pid, uring::spawn_process({.arguments = command, .output_path = output_path}));
   int status = 0;
   TEMP_FAILURE_RETRY(waitpid(pid, &status, 0));
   std::string line;

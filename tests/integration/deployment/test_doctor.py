@@ -27,6 +27,11 @@ def test_doctor_finds_each_mistake_before_a_node_joins(deployment, tmp_path):
     checks = run_checks("host", "host-0", name='"host-9"', cache_size='"15TiB"', qemu_program='"/missing"',
                         data_dir='"/dev/null/host"')
     assert list_failures(checks) == ["certificate", "data_dir", "memory", "qemu"]
+    hung_program = tmp_path / "hung-qemu"
+    hung_program.write_text("#!/bin/sh\nexec sleep 60\n")
+    hung_program.chmod(0o755)
+    checks = run_checks("host", "host-0", qemu_program=f'"{hung_program}"')
+    assert checks["qemu"].startswith("failed: timeout")
     checks = run_checks("storage", "storage-0", data_dir='"/dev/shm"')
     assert "failed: /dev/shm is in memory" in checks["data_dir"]
 
