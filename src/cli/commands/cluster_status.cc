@@ -122,7 +122,7 @@ Result<Output> get_cluster_status(client::ClientConfig config) {
   if (!cluster::is_existing_path(config.local_cluster_directory)) {
     ASSIGN_OR_RETURN(const v1::ClusterStatus status, query_controller(config, std::nullopt));
     return add_verdict(Output(status).set_columns("nodes", columns),
-                       judge_cluster(status, /*is_local_cluster=*/false));
+                       judge_cluster(status, /*is_local_cluster=*/false, config.controller_addresses.size()));
   }
   ASSIGN_OR_RETURN(const auto local_cluster, cluster::LocalCluster::open(config.local_cluster_directory));
   ASSIGN_OR_RETURN(const std::vector<cluster::Node> nodes, local_cluster.list_nodes());

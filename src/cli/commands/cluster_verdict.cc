@@ -23,7 +23,8 @@ std::string format_first_names(const std::vector<std::string>& names) {
       names.size() > listed_count ? fmt::format(" and {} more", names.size() - listed_count) : "");
 }
 
-void add_node_problems(const v1::ClusterStatus& status, bool is_local_cluster, Problems& problems) {
+void add_node_problems(const v1::ClusterStatus& status, bool is_local_cluster,
+                       size_t configured_controller_count, Problems& problems) {
   // The key is the role and the state.
   std::map<std::pair<std::string, std::string>, std::vector<std::string>> absent_names;
   std::vector<std::string> expiring_names;
@@ -48,7 +49,11 @@ void add_node_problems(const v1::ClusterStatus& status, bool is_local_cluster, P
                                              format_first_names(expiring_names));
   }
   // The status omits a controller that is down.
-  if (controller_count == 1 && !is_local_cluster) {
+  if (controller_count < configured_controller_count) {
+    problems.emplace(Severity::kDegraded,
+                     fmt::format("only {} of the {} controllers in the config file are up", controller_count,
+                                 configured_controller_count));
+  } else if (controller_count == 1 && !is_local_cluster) {
     problems.emplace(Severity::kWarning, "no standby controller is up");
   }
 }
@@ -59,7 +64,8 @@ const char* get_severity_name(Severity severity) {
   return std::array{"healthy", "warning", "degraded", "critical"}.at(static_cast<size_t>(severity));
 }
 
-Verdict judge_cluster(const v1::ClusterStatus& status, bool is_local_cluster) {
+Verdict judge_cluster(const v1::ClusterStatus& status, bool is_local_cluster,
+                      size_t configured_controller_count) {
   using enum Severity;
   Problems problems;
   const auto add_count = [&](Severity severity, uint64_t count, std::string_view text) {
@@ -80,7 +86,7 @@ Verdict judge_cluster(const v1::ClusterStatus& status, bool is_local_cluster) {
   add_count(kCritical, status.full_storage_servers_size(), "storage servers that are full");
   add_count(kCritical, status.catalog().unconfirmed_count(),
             "records that wait for 'handoff catalog confirm'");
-  add_node_problems(status, is_local_cluster, problems);
+  add_node_problems(status, is_local_cluster, configured_controller_count, problems);
   add_count(kDegraded, health.degraded_log_count(),
             "storage logs with a missing, lagging or misplaced replica");
   add_count(kWarning, status.marked_vm_count(), "VMs that wait for 'handoff cluster start'");

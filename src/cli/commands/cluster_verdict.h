@@ -23,7 +23,9 @@ struct Verdict {
 
 const char* get_severity_name(Severity severity);
 
-// A local cluster is expected to have one machine and one controller.
-Verdict judge_cluster(const v1::ClusterStatus& status, bool is_local_cluster);
+// A local cluster is expected to have one machine and one controller. `status` omits the controllers that are
+// down, so only configured_controller_count shows that one is missing.
+Verdict judge_cluster(const v1::ClusterStatus& status, bool is_local_cluster,
+                      size_t configured_controller_count = 0);
 
 }  // namespace handoff::cli

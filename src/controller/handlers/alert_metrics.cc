@@ -96,18 +96,26 @@ void add_failed_migration_metric(const LeadershipTerm& term, MetricsSnapshot& me
                     std::ranges::count_if(term.inventory.migrations, is_recent_failure));
 }
 
+// Returns why nothing continues an unfinished rollout, or nullptr.
+const char* find_stop_cause(const Rollout& rollout) {
+  const v1::Rollout& record = rollout.record;
+  if (!rollout::has_remaining_work(record)) {
+    return "incomplete";
+  }
+  const bool is_idle = record.is_paused() && std::ranges::none_of(record.hosts(), rollout::is_in_progress);
+  return rollout.has_runner() || is_idle ? nullptr : "interrupted";
+}
+
 void add_rollout_metrics(const LeadershipTerm& term, MetricsSnapshot& metrics) {
   for (const auto& [name, rollout] : term.inventory.rollouts) {
     const v1::Rollout& record = rollout.record;
     if (rollout::is_closed(record)) {
       continue;
     }
-    const bool has_runner = rollout.has_runner();
-    const bool is_idle = record.is_paused() && std::ranges::none_of(record.hosts(), rollout::is_in_progress);
-    if (!rollout::has_remaining_work(record) || (!has_runner && !is_idle)) {
-      metrics.add_gauge(
-          "handoff_controller_rollout_stopped", "1 for each unfinished rollout that nothing continues.", 1,
-          {{"rollout", name}, {"cause", rollout::has_remaining_work(record) ? "interrupted" : "incomplete"}});
+    if (const char* const cause = find_stop_cause(rollout)) {
+      metrics.add_gauge("handoff_controller_rollout_stopped",
+                        "1 for each unfinished rollout that nothing continues.", 1,
+                        {{"rollout", name}, {"cause", cause}});
     }
     for (const v1::RolloutHost& host : record.hosts()) {
       if (host.state() == v1::ROLLOUT_HOST_STATE_FAILED) {
@@ -123,11 +131,22 @@ void add_rollout_metrics(const LeadershipTerm& term, MetricsSnapshot& metrics) {
 
 void add_vm_counts(const LeadershipTerm& term, v1::ClusterStatus& status) {
   for (const Group* group : list_possibly_down_vms(term.context)) {
-    const char* const cause = find_outage_cause(term, *group);
-    const bool is_down = cause != nullptr && std::string_view(cause) != "guest";
+    // A guest or its operator causes these states. A hung or failed hypervisor causes the other ones.
+    const v1::VmState state = get_guest_state(term.context, *group);
+    const bool is_halted =
+        state == v1::VM_STATE_PAUSED || state == v1::VM_STATE_SUSPENDED || state == v1::VM_STATE_PANICKED;
+    const bool is_down = !is_halted && find_outage_cause(term, *group) != nullptr;
     status.set_down_vm_count(status.down_vm_count() + (is_down ? 1 : 0));
   }
   status.set_marked_vm_count(term.inventory.marked_vm_ids.size());
+}
+
+void add_rollout_warnings(const LeadershipTerm& term, v1::ClusterStatus& status) {
+  for (const auto& [name, rollout] : term.inventory.rollouts) {
+    if (const char* const cause = rollout::is_closed(rollout.record) ? nullptr : find_stop_cause(rollout)) {
+      status.add_warnings(fmt::format("{0} is {1}; see 'handoff rollout status {0}'", name, cause));
+    }
+  }
 }
 
 void add_alert_metrics(const LeadershipTerm& term, MetricsSnapshot& metrics) {

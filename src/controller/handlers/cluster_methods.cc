@@ -42,6 +42,7 @@ Task<Result<v1::ClusterStatus>> get_cluster_status(LeadershipTerm& term, const w
   }
   status.MergeFrom(summarize_cluster(term));
   add_vm_counts(term, status);
+  add_rollout_warnings(term, status);
   co_return status;
 }
 

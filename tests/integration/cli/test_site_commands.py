@@ -1,8 +1,13 @@
 """The verdict of `cluster status`, and a site's shutdown and cold start."""
 
+import os
+import re
+import signal
+
 from harness.cluster import remove_boot_records
 from harness.polling import wait_until
-from harness.qemu import QemuGuest, boot_sector, start_qemu_cluster
+from harness.programs import Cli
+from harness.qemu import TICKING_BOOT_SECTOR, QemuGuest, boot_sector, list_qemu_processes, start_qemu_cluster
 
 
 def get_vm_states(cluster):
@@ -34,6 +39,32 @@ def test_status_begins_with_a_verdict_and_has_the_versions(make_cluster):
     assert wait_for_verdict(cluster, "critical", expected_problem)[0] == expected_problem
     cluster.kill_nodes("controller-0")
     assert "critical:\n  - no controller answers" in cluster.run_text("cluster", "status").stdout
+
+
+def test_the_verdict_shows_a_stopped_rollout_and_a_hung_hypervisor(make_cluster, tmp_path):
+    cluster = start_qemu_cluster(make_cluster())
+    cluster.run_json("rollout", "--role", "storage", "--exec", "false", "--log-dir", tmp_path, exit_code=1)
+    assert wait_for_verdict(cluster, "warning") == [
+        "rollout-1 is incomplete; see 'handoff rollout status rollout-1'"]
+    cluster.run_json("rollout", "cancel")
+    assert wait_for_verdict(cluster, "healthy") == []
+
+    boot_sector(cluster, TICKING_BOOT_SECTOR)
+    os.kill(list_qemu_processes(cluster)[0].pid, signal.SIGSTOP)
+    wait_until(lambda: get_vm_states(cluster) == {"vm": "unresponsive"}, "the VM is unresponsive")
+    assert wait_for_verdict(cluster, "critical")[0] == "VMs that should run and are not served: 1"
+
+
+def test_the_verdict_shows_that_one_of_three_controllers_is_down(make_cluster, tmp_path):
+    cluster = make_cluster().start("--hosts", 1, "--controllers", 3)
+    # Without the cluster's directory, the client cannot see the processes.
+    config_path = tmp_path / "remote.toml"
+    config_path.write_text(re.sub(r"(?m)^local_cluster.*$", "", cluster.config_path.read_text()))
+    remote_client = Cli(config_path)
+    wait_for_verdict(remote_client, "warning")
+    cluster.kill_nodes("controller-2", signal_number=signal.SIGTERM)
+    wait_until(lambda: "only 2 of the 3 controllers in the config file are up"
+               in wait_for_verdict(remote_client, "degraded"), "the verdict names the cause")
 
 
 def test_a_site_starts_the_vms_that_ran_although_a_server_stays_down(make_cluster):
