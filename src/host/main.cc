@@ -52,7 +52,8 @@ Result<> validate_compression_mode(const std::string& mode) {
 // Other hosts connect to the same text.
 Result<> validate_migration_address(const std::string& address) {
   RETURN_IF_ERROR(daemon::validate_address(address));
-  if (address.starts_with("0.0.0.0:") || address.starts_with("[::]:") || address.ends_with(":0")) {
+  const bool has_port = address.find_first_not_of('0', address.rfind(':') + 1) != std::string::npos;
+  if (daemon::is_wildcard_address(address) || address.starts_with("unix:") || !has_port) {
     return make_error(ErrorCode::kInvalidArgument,
                       "other hosts cannot connect to {}: expected a specific address and port",
                       quote_text(address));

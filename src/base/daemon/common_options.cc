@@ -100,9 +100,7 @@ Result<> finish_common_options(CommonOptions& options) {
   if (options.data_directory.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "--data-dir is required");
   }
-  const bool is_wildcard =
-      options.listen_address.starts_with("0.0.0.0:") || options.listen_address.starts_with("[::]:");
-  if (is_wildcard && options.advertise_address.empty()) {
+  if (is_wildcard_address(options.listen_address) && options.advertise_address.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--advertise is required, because --listen {} is a wildcard address",
                       options.listen_address);
@@ -116,6 +114,12 @@ Result<> validate_address(const std::string& address) {
     return Failure(parsed.error());
   }
   return {};
+}
+
+bool is_wildcard_address(const std::string& address) {
+  const auto parsed = uring::parse_numeric_address(address);
+  const std::string text = parsed ? parsed->front().to_string() : "";
+  return text.starts_with("0.0.0.0:") || text.starts_with("[::]:");
 }
 
 }  // namespace handoff::daemon

@@ -40,5 +40,7 @@ Result<> finish_common_options(CommonOptions& options);
 
 // Checks the syntax of a socket address, without resolving it.
 Result<> validate_address(const std::string& address);
+// Recognizes every numeric spelling, such as "0:7400" and "[::0]:7400".
+bool is_wildcard_address(const std::string& address);
 
 }  // namespace handoff::daemon
