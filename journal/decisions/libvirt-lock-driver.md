@@ -16,7 +16,8 @@ No other machine can tell a failure just before the snapshot from one just after
 | A hook script | libvirt calls none for a snapshot. |
 | A lock driver | libvirt calls it before it opens any image for a running guest, and fails the command if it fails. Chosen. |
 
-The driver runs the hook program, so `libvirtd` loads no event loop or protobuf. At a resume, which is inside the pause of `virsh migrate`, it only parses the status file.
+The driver runs the hook program, so `libvirtd` loads no event loop or protobuf. At the first resume of a process, which is inside the pause of `virsh migrate`, it only parses the status file.
+A later resume is recognized by the state that the driver returns at the pause. Without that, a snapshot with memory whose pin failed left the guest paused.
 
 The pin used to end 2 s after its cause. It now ends when a reading of the definition follows the end of libvirt's job, so a slow snapshot cannot outlast it.
 

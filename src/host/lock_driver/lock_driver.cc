@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <cstring>
 #include <pugixml.hpp>
 #include <span>
 #include <string>
@@ -52,8 +53,8 @@ int report_error(const std::string& message) {
   return -1;
 }
 
-// libvirt also acquires at every resume, with the images that the domain already has. It names no network
-// image, so a snapshot is recognized by its job.
+// libvirt also acquires at the first resume of a process, with the images that the domain already has. It
+// names no network image, so a snapshot is recognized by its job.
 bool needs_pin(const Request& request) {
   pugi::xml_document status;
   status.load_file(("/run/libvirt/qemu/" + request.domain_name + ".xml").c_str());
@@ -104,16 +105,24 @@ int add_resource(Manager* manager, unsigned resource_type, const char* path, siz
   return 0;
 }
 
-// Only the start of a process has flags.
-int acquire_resources(Manager* manager, const char* /*state*/, unsigned flags, int /*failure_action*/,
+// Only the start of a process has flags, and only the resume after a pause has a state.
+int acquire_resources(Manager* manager, const char* state, unsigned flags, int /*failure_action*/,
                       int* /*descriptor*/) {
   const Request& request = *manager->request;
-  if (flags != 0 || !needs_pin(request) || run_pin_hook(request.domain_name)) {
+  if (flags != 0 || state != nullptr || !needs_pin(request) || run_pin_hook(request.domain_name)) {
     return 0;
   }
   return report_error(
       "handoff-host did not pin domain " + request.domain_name +
       " to this host, so it cannot get an image outside handoff; libvirtd's log has the cause");
+}
+
+// libvirt asks for a state only when it pauses the guest, and frees it.
+int release_resources(Manager* /*manager*/, char** state, unsigned /*flags*/) {
+  if (state != nullptr) {
+    *state = strdup("paused");
+  }
+  return 0;
 }
 
 int return_no_state(Manager* /*manager*/, char** state, unsigned /*flags*/) {
@@ -134,7 +143,7 @@ struct LockDriver {
   void (*destroy)(Manager*) = [](Manager* manager) { delete manager->request; };
   decltype(&add_resource) add = add_resource;
   decltype(&acquire_resources) acquire = acquire_resources;
-  decltype(&return_no_state) release = return_no_state;
+  decltype(&release_resources) release = release_resources;
   decltype(&return_no_state) inquire = return_no_state;
 };
 
