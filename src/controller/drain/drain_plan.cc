@@ -117,9 +117,10 @@ Result<> check_hosts_exist(const Inventory& inventory, const v1::DrainRequest& r
 }
 
 // All sources measure at once, each with another destination, so they compete as they would in the drain.
-// A host that does not answer has no entry.
+// A host whose measurement fails has no entry, and a warning in `plan`.
 Task<MeasuredLoads> measure_hosts(Inventory& inventory, HostClient& host_client,
-                                  const v1::DrainRequest& request, const PlacementPolicy& policy) {
+                                  const v1::DrainRequest& request, const PlacementPolicy& policy,
+                                  v1::DrainPlan& plan) {
   std::vector<const Host*> destinations;
   for (const auto& [name, host] : inventory.hosts) {
     if (policy.accepts_host(*host)) {
@@ -141,6 +142,11 @@ Task<MeasuredLoads> measure_hosts(Inventory& inventory, HostClient& host_client,
   for (int index = 0; auto& load : co_await collect_results(std::move(calls))) {
     if (load) {
       loads[request.hosts(index)] = std::move(*load);
+    } else if (plan.warnings_size() < kMaxWarningCount) {
+      plan.add_warnings(
+          fmt::format("the measurement of host {} failed, so its migrations may abort and the estimate may "
+                      "be too short: {}",
+                      request.hosts(index), load.error().message));
     }
     ++index;
   }
@@ -155,12 +161,12 @@ Task<Result<v1::DrainPlan>> plan_drain(const TermContext& context, HostClient& h
   PlacementPolicy policy = make_placement_policy(request);
   policy.excluded_hosts.insert(request.hosts().begin(), request.hosts().end());
   policy.incoming_limit = {};
+  v1::DrainPlan plan;
   MeasuredLoads loads;
   if (request.should_measure()) {
-    loads = co_await measure_hosts(inventory, host_client, request, policy);
+    loads = co_await measure_hosts(inventory, host_client, request, policy, plan);
     CO_RETURN_IF_ERROR(check_hosts_exist(inventory, request));
   }
-  v1::DrainPlan plan;
   plan.set_is_feasible(true);
   plan.set_estimated_duration_ns(estimate_drain_duration(inventory, request, loads).count());
   describe_destinations(inventory, policy, plan);

@@ -46,6 +46,8 @@ Task<Result<uint64_t>> measure_link(Runtime& runtime, MemoryEnvironment environm
   destination.id.set_migration_id(kProbeMigrationId);
   MemorySender sender(environment, std::move(destination),
                       std::make_shared<BandwidthLimiter>(request.max_bytes_per_second()));
+  // The measurement would end before the timeout of a connection whose packets are dropped.
+  CO_RETURN_IF_ERROR(co_await sender.open_connections());
   for (uint32_t index = 0; index < kProbeChannelCount; ++index) {
     sender.add_channel(std::make_unique<ZeroStream>());
   }

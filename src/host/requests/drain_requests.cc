@@ -105,7 +105,8 @@ Task<Result<rpc::Reply<wire::DrainMeasurement>>> measure_drain(Runtime& runtime,
       return migration::measure_link(environment.runtime, migration::get_memory_environment(environment),
                                      request);
     };
-    measurement.set_link_bytes_per_second((co_await shards.call(runtime, 0, measure_link)).value_or(0));
+    CO_ASSIGN_OR_RETURN(const uint64_t link_rate, co_await shards.call(runtime, 0, measure_link));
+    measurement.set_link_bytes_per_second(link_rate);
   }
   CO_ASSIGN_OR_RETURN(const uint64_t rate,
                       co_await measure_writeback(runtime, shards, request.max_bytes_per_second()));
