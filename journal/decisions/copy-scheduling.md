@@ -48,6 +48,15 @@ Each row adds to the one above. The seeds have four sources and five destination
 
 The machine's load average was about 120 on 32 cores, and the two builds differ in other changes too.
 
+## Copies under a bandwidth limit
+
+A busy guest took the whole link also while it only waited for `--bandwidth`. Beside one such `vm migrate` at 8 MiB/s, another VM's migration took 13.9 s instead of 0.2 s.
+A copy that has waited for a limit in the last 250 ms now claims neither the destination's link nor, if the limit is its own, the source's. Three limited sources with one destination
+drained in 83 s instead of 149 s, simulated, against a floor of 40 s. We infer that much of the rest is the switchover's reservation, which covers the last eighth of each pass.
+
+At a limit of 2 MiB/s, four guests took 86 s on real processes, where their RAM and unavoidable resends need 45 s, because copies started early and were then held. Counting a wait for the limit as progress
+gave 84 s, and was not kept: the early starts then came from probes. We infer that a sample of 100 ms has too few chunks at that rate. A simulated drain at 4 MiB/s took 1.02 times its floor.
+
 ## Costs
 
 - **Drains of tiny VMs on a fast link are slower.** 240 VMs of 1 to 100 MiB at 1,000 MiB/s took 2.05 and 2.16 s instead of 1.77 and 1.97 s. We infer that the large ones hold the

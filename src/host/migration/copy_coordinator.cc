@@ -95,6 +95,10 @@ double CopyCoordinator::estimate_copy_seconds() const {
   return static_cast<double>(vm_.get_memory_usage().populated_bytes()) / scheduler_.get_bytes_per_second();
 }
 
+bool CopyCoordinator::is_limited() const {
+  return get_time() < link_.get_limit_wait_time() + kMaxCopyIdleTimeout;
+}
+
 wire::CopyDemand CopyCoordinator::describe_demand() {
   const wire::MemoryProgress progress = vm_.get_memory_progress();
   wire::CopyDemand demand;
@@ -104,12 +108,14 @@ wire::CopyDemand CopyCoordinator::describe_demand() {
   if (estimate_copy_seconds() >= to_seconds(kMinScheduledDuration)) {
     demand.set_dirty_bytes_per_second(static_cast<uint64_t>(mean_dirty_rate));
   }
-  demand.set_is_exclusive(link_.is_exclusive());
   return demand;
 }
 
+// A copy that waits for a bandwidth limit gains nothing from a whole link. But the limit of a drain is shared
+// by the source's copies, like a link.
 hypervisor::CopyScheduler::Decision CopyCoordinator::update_source(wire::CopyDemand demand, bool is_active) {
   demand.set_is_active(is_active);
+  demand.set_is_exclusive(link_.is_exclusive() && !(has_own_limit_ && is_limited()));
   return scheduler_.update_copy(ticket_, demand, get_time());
 }
 
@@ -117,6 +123,7 @@ hypervisor::CopyScheduler::Decision CopyCoordinator::update_source(wire::CopyDem
 Task<wire::ScheduleCopyResponse> CopyCoordinator::update_destination(wire::CopyDemand demand,
                                                                      bool is_active) {
   demand.set_is_active(is_active);
+  demand.set_is_exclusive(link_.is_exclusive() && !is_limited());
   wire::ScheduleCopyResponse permission;
   permission.set_may_send(true);
   co_return (co_await destination_.schedule_copy(std::move(demand))).value_or(permission);

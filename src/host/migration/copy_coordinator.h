@@ -12,10 +12,16 @@ namespace handoff::migration {
 // copy unless both let it send. Construction joins the source's queue, and destruction leaves it.
 class CopyCoordinator {
  public:
-  // The arguments must outlive this object.
+  // The arguments must outlive this object. has_own_limit means a bandwidth limit for this migration alone.
   CopyCoordinator(MigrationId migration_id, hypervisor::CopyScheduler& scheduler,
-                  const hypervisor::VirtualMachine& vm, MemoryLinkState& link, DestinationClient& destination)
-      : migration_id_(migration_id), scheduler_(scheduler), vm_(vm), link_(link), destination_(destination) {}
+                  const hypervisor::VirtualMachine& vm, MemoryLinkState& link, DestinationClient& destination,
+                  bool has_own_limit)
+      : migration_id_(migration_id),
+        scheduler_(scheduler),
+        vm_(vm),
+        link_(link),
+        destination_(destination),
+        has_own_limit_(has_own_limit) {}
 
   // Returns the time until the source would let the copy start. Later copies wait for this one only while
   // this function or wait_for_start is being called.
@@ -28,6 +34,8 @@ class CopyCoordinator {
  private:
   // Of the first pass, with the link to itself.
   double estimate_copy_seconds() const;
+  // Whether a bandwidth limit has recently delayed the copy.
+  bool is_limited() const;
   wire::CopyDemand describe_demand();
   hypervisor::CopyScheduler::Decision update_source(wire::CopyDemand demand, bool is_active);
   Task<wire::ScheduleCopyResponse> update_destination(wire::CopyDemand demand, bool is_active);
@@ -38,6 +46,7 @@ class CopyCoordinator {
   const hypervisor::VirtualMachine& vm_;
   MemoryLinkState& link_;
   DestinationClient& destination_;
+  const bool has_own_limit_;
   hypervisor::CopyScheduler::Ticket ticket_ = scheduler_.take_ticket();
   // A hypervisor's samples of a guest that writes in bursts vary widely, so the demand has their mean.
   double dirty_rate_sum_ = 0;

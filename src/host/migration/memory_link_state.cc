@@ -143,10 +143,15 @@ void MemoryLinkState::acknowledge_bytes(uint64_t size, TimePoint now) {
   statistics_.sent_bytes += size;
 }
 
-void MemoryLinkState::record_progress(TimePoint now) {
+void MemoryLinkState::record_limit_wait(TimePoint now) {
   const std::lock_guard lock(mutex_);
   advance_time(now);
-  progress_time_ = update_time_;
+  limit_wait_time_ = progress_time_ = update_time_;
+}
+
+TimePoint MemoryLinkState::get_limit_wait_time() const {
+  const std::lock_guard lock(mutex_);
+  return limit_wait_time_;
 }
 
 Duration MemoryLinkState::get_stall_duration(TimePoint now) {

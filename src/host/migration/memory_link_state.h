@@ -53,8 +53,11 @@ class MemoryLinkState {
   void add_pending_bytes(uint64_t size, TimePoint now);
   void acknowledge_bytes(uint64_t size, TimePoint now);
   // The destination may block one channel until another delivers, so only all of them together can stall.
-  void record_progress(TimePoint now);
   Duration get_stall_duration(TimePoint now);
+  // A wait for the bandwidth limit counts as progress.
+  void record_limit_wait(TimePoint now);
+  // Returns the last time at which a chunk waited for it.
+  TimePoint get_limit_wait_time() const;
   hypervisor::MemoryLinkStatistics get_statistics(TimePoint now);
 
   // Only the first error is kept. It ends the claims.
@@ -93,6 +96,7 @@ class MemoryLinkState {
   uint64_t pending_bytes_ = 0;
   TimePoint update_time_;
   TimePoint progress_time_;
+  TimePoint limit_wait_time_ = TimePoint::min();
   hypervisor::MemoryLinkStatistics statistics_;
   std::optional<Error> error_;
 };

@@ -142,7 +142,7 @@ class ChannelSender {
       const TimePoint now = get_time();
       bool is_link_full = true;
       if (now < send_time) {
-        state_.record_progress(get_time());
+        state_.record_limit_wait(now);
       } else if (state_.should_hold_chunk(get_time())) {
         // A final pass has started meanwhile.
         is_link_full = false;

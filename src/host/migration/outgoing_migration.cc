@@ -255,7 +255,7 @@ Task<Result<>> OutgoingMigration::converge_disks_and_memory() {
   CO_RETURN_IF_ERROR(co_await converge_disks());
   if (vm != nullptr && memory_sender_->get_channel_count() + (external_copy_allowed_ ? 1 : 0) > 0) {
     copy_coordinator_.emplace(get_id(), attachment_.get_environment().copy_schedulers.outgoing, *vm,
-                              memory_sender_->get_state(), destination_);
+                              memory_sender_->get_state(), destination_, options.max_bytes_per_second() > 0);
     CO_RETURN_IF_ERROR(co_await defer_convergence());
   }
   if (vm != nullptr) {

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.cluster import LONG_HANDOFF_LIMITS
 from harness.polling import wait_until
 from harness.programs import get_program_path, run_program
 from harness.qemu import LONG_PAUSE_DEADLINE, QemuGuest, start_qemu_cluster, write_qemu_program
@@ -51,11 +52,13 @@ def count_connections(address):
     return sum(line.split()[2:4] == [remote, "01"] for line in Path("/proc/net/tcp").read_text().splitlines())
 
 
+def find_free_address(ip_address):
+    with socket.create_server((ip_address, 0)) as server:
+        return "{}:{}".format(*server.getsockname())
+
+
 def test_ram_takes_the_migration_network_between_hosts_that_both_have_one(make_cluster):
-    addresses = {}
-    for index in (0, 1):
-        with socket.create_server((f"127.0.77.{index + 1}", 0)) as server:
-            addresses[f"host-{index}"] = "{}:{}".format(*server.getsockname())
+    addresses = {f"host-{index}": find_free_address(f"127.0.77.{index + 1}") for index in (0, 1)}
     cluster = make_cluster().start("--hosts", 3, *(f"--node-option={host}:migration-address={address}"
                                                    for host, address in addresses.items()))
     cluster.create_workload_vm("web", populated_memory="32M")
@@ -77,10 +80,36 @@ def test_ram_takes_the_migration_network_between_hosts_that_both_have_one(make_c
     migrate_vm(cluster, "host-0")
 
 
+def test_the_dry_run_warns_of_an_unreachable_migration_address(make_cluster):
+    # A host can listen on the loopback network's broadcast address, but TCP cannot connect to it.
+    addresses = [find_free_address("127.0.77.1"), find_free_address("127.255.255.255")]
+    cluster = make_cluster().start("--hosts", 2, *(f"--node-option=host-{index}:migration-address={address}"
+                                                   for index, address in enumerate(addresses)))
+    cluster.create_workload_vm("web")
+    assert addresses[1] in str(cluster.run_json("host", "drain", "host-0", "--dry-run")["warnings"])
+    migration = cluster.run_json("vm", "migrate", "web", exit_code=1)
+    assert migration["pause_ms"] == 0 and addresses[1] in migration["reason"]
+
+
+def test_a_busy_guest_with_its_own_bandwidth_limit_leaves_the_link_to_other_vms(make_cluster):
+    cluster = make_cluster().start("--hosts", 3, "--host-option", "memory-compression=off")
+    cluster.create_workload_vm("web", populated_memory="96M", memory_dirty_rate="14MiB/s")
+    cluster.create_workload_vm("quiet", populated_memory="32M")
+    migration_id = migrate_vm(cluster, "host-1", "--bandwidth", "16MiB/s", "--no-wait")["id"]
+    wait_until(lambda: (cluster.run_json("migration", "show", migration_id)["memory"] or {})
+               .get("pass_count", 0) > 1, "the limited copy is in its second pass")
+    cluster.run_json("vm", "migrate", "quiet", "--to", "host-2", *LONG_HANDOFF_LIMITS)
+    assert cluster.run_json("migration", "show", migration_id)["outcome"] == "pending"
+
+
 @pytest.mark.parametrize(("option", "expected_text"), [
     ("--memory-compression=lz4", "auto, always or off"),
     ("--migration-address=0.0.0.0:7405", "a specific address and port"),
-    ("--migration-address=127.0.0.1:0", "a specific address and port")])
+    ("--migration-address=[::0]:7405", "a specific address and port"),
+    ("--migration-address=unix:memory.sock", "a specific address and port"),
+    ("--migration-address=127.0.0.1:00", "a specific address and port"),
+    ("--migration-address=127.0.0.1:0", "a specific address and port"),
+    ("--listen=0:7400", "--advertise is required")])
 def test_a_host_refuses_an_invalid_transfer_option(tmp_path, option, expected_text):
     result = run_program(get_program_path("handoff-host"), "--name=host", "--data-dir", tmp_path, option,
                          exit_code=2)
