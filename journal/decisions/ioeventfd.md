@@ -29,8 +29,10 @@ in QEMU's arguments. libvirt passes no descriptor, so its guests use their exist
 | 10.0 | 10.8 / 16.4, 12.4 / 16.8 | 10.7 / 15.7, 12.9 / 18.7 |
 
 These events exclude the removal and the setup of each queue's eventfd. The hosts' figure includes the setup: 26 to 87 ms in 12 migrations of a guest with 4 vCPUs and 4 disks, at a load average above 100.
-With 16 vCPUs and 8 disks it was 159 to 214 ms in 6. The admission has no term for the setup.
-With 16 of each, [that setup cost about 120 ms](../bugs/migration/pause-grows-with-vcpus-and-disks.md); the admission refused such a guest in 12 of 12 attempts at the default deadline.
+With 16 vCPUs and 8 disks it was 159 to 214 ms in 6.
+With 16 of each, [that setup cost about 120 ms](../bugs/migration/pause-grows-with-vcpus-and-disks.md).
+**Wrong guess:** that the admission needed no term for it, because it refused such a guest in 12 of 12 attempts. On an idle machine QEMU starts sooner, so the guest was admitted and
+paused for 287 to 366 ms. The estimate now has 470 µs for each queue.
 
 **The gain is not measured**, because no guest boots under KVM on our machines.
 

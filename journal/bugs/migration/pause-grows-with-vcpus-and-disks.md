@@ -11,6 +11,8 @@ that loading one disk's state rebuilds 34 address spaces four times, about 10 ms
 admission estimates the load from the counts of vCPUs and devices, and lowers the estimate if the destination's QEMU started
 quickly. A guest that does not fit is refused before it is stopped.
 
+Guests have since got [`ioeventfd` back](../../decisions/ioeventfd.md), and the admission counts its setup.
+
 **Failed attempt.** One queue for each disk did not shorten the load.
 
 **Cost.** Such a guest needs a longer `--pause-deadline` to be drained. The constant was measured only under emulation.

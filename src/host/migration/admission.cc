@@ -69,12 +69,17 @@ bool exceeds_flush_limit(const cache::WritebackStatus& status, Duration pause_de
 // While QEMU loads the device state, it rebuilds the address space of every vCPU and PCI device 12 times, and
 // 4 more times for each such device. The constant is from QEMU 10 under emulation. QEMU does as much when it
 // starts, so a quick start shows that the destination is faster. Under load, the load of the state takes
-// about 80% of that time, and the source's save another 15%.
+// about 80% of that time, and the source's save another 15%. The resume then sets up an ioeventfd for each
+// vCPU and disk, which no deadline can abort.
 Duration estimate_device_duration(const wire::VmSpec& spec, size_t disk_count, Duration prepare_duration) {
   constexpr Duration kRebuildDuration = 90us;
+  constexpr Duration kQueueSetupDuration = 470us;
   const int64_t device_count = disk_count + spec.qemu().network_devices_size();
   const int64_t rebuild_count = (12 + 4 * device_count) * (spec.vcpu_count() + device_count + 2);
-  return std::min(rebuild_count * kRebuildDuration, prepare_duration);
+  const Duration load_duration = rebuild_count * kRebuildDuration;
+  const Duration setup_duration = static_cast<int64_t>(disk_count * spec.vcpu_count()) * kQueueSetupDuration;
+  const double scale = std::min(to_seconds(prepare_duration) / to_seconds(load_duration), 1.0);
+  return std::chrono::duration_cast<Duration>(scale * (load_duration + setup_duration));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 """Guests whose requests or devices would extend the pause. The simulation checks every pause's length."""
 
 import os
+import re
 import signal
 
 import pytest
@@ -95,6 +96,9 @@ def test_a_guest_whose_devices_exceed_the_pause_deadline_is_refused_without_a_pa
                       nr_cpus=1)
     migration = guest.wait_for_outcome(guest.start_migration("host-1", pause_deadline="20ms"), "refused")
     assert "to load the device state" in migration["reason"]
+    # The load alone counts as 65 ms, or as the time of Prepare. The setup of 64 ioeventfds adds 46%.
+    estimate_ms = float(re.search(r"about ([\d.]+)ms", migration["reason"])[1])
+    assert estimate_ms > 1.2 * min(65, migration["phase_durations_ms"]["prepare"])
     assert migration["pause_ms"] == 0
     guest.migrate_to("host-1")
 
