@@ -9,6 +9,13 @@ namespace {
 // For a destination that reports but does not resume its guest.
 constexpr Duration kResumeTimeout = 30s;
 
+// Whether the host's restarted daemon is reacquiring the group, or has done so since refresh_group.
+bool has_unobserved_ownership(const wire::HostStatus& host_status, const Group& group) {
+  const wire::GroupStatus* status = find_group_status(host_status, group.get_id());
+  return status != nullptr && status->epoch() >= group.record.epoch() &&
+         (status->state() == wire::GROUP_STATE_OPENING || status->state() == wire::GROUP_STATE_OWNED);
+}
+
 }  // namespace
 
 // A destination that does not answer may have the guest and be restarting its daemon. Ending the migration
@@ -36,12 +43,15 @@ Task<MigrationManager::OwnerSearch> MigrationManager::find_owner(Group& group) {
         co_return OwnerSearch{.is_in_progress = true};
       }
       if (status == nullptr || is_incoming || status->state() == wire::GROUP_STATE_CLOSING) {
-        // A source that does not answer may not have sent its first request to the destination yet.
-        if (is_preparation_prevented || co_await host_client_.fetch_status(migration.source_host())) {
+        const auto source_status = co_await host_client_.fetch_status(migration.source_host());
+        if (source_status ? !has_unobserved_ownership(**source_status, group) : is_preparation_prevented) {
           co_return OwnerSearch();
         }
-        is_preparation_prevented =
-            (co_await send_cancellation(migration, destination.get_name())).has_value();
+        // A source that does not answer may not have sent its first request to the destination yet.
+        if (!source_status) {
+          is_preparation_prevented =
+              (co_await send_cancellation(migration, destination.get_name())).has_value();
+        }
       }
     }
     co_await sleep_for(kRetryInterval);

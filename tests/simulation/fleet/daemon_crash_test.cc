@@ -250,6 +250,26 @@ TEST(DaemonCrashTest, StopsTheGuestIfStorageHasLostAFlushedWrite) {
   EXPECT_THAT(fleet.vm.guests, testing::IsEmpty());
 }
 
+// The second crash loses the outcome, which the controller has not fetched.
+TEST(DaemonCrashTest, MigrationIsAbortedIfItsSourceHasLostTheOutcomeAndIsStillReacquiring) {
+  DaemonCrashFleet fleet;
+  const uint64_t migration_id = fleet.hold_migration(fleet.vm, wire::MIGRATION_PHASE_CONVERGE, 1min);
+  Node& controller = *fleet.controllers.get_nodes().front();
+  controller.freeze();
+  fleet.source.get_launcher().crash_daemon();
+  fleet.restart_daemon(fleet.source);
+  fleet.simulation.run_for(200ms);
+  fleet.topology.partition_nodes({&fleet.source.get_node()}, fleet.storage.get_nodes());
+  fleet.source.get_launcher().crash_daemon();
+  fleet.restart_daemon(fleet.source);
+  controller.thaw();
+  fleet.simulation.run_for(1s);
+  fleet.topology.heal_partitions();
+  EXPECT_THAT(fleet.finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_ABORTED));
+  EXPECT_TRUE(fleet.is_served_on(fleet.vm, fleet.source));
+  EXPECT_OK(check_recovery(fleet));
+}
+
 enum class CrashedSide { kSource, kDestination, kBoth };
 enum class CrashStep { kStore, kIteration };
 
