@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import LONG_HANDOFF_LIMITS, is_process_stopped
-from harness.domain import DomainGuest, start_libvirt_cluster
+from harness.domain import DomainGuest, create_file_disk, format_handoff_disk, start_libvirt_cluster
 from harness.nbd_client import MIB, connect_to_export
 from harness.polling import wait_until
 from harness.programs import get_program_path, run_program
@@ -241,3 +241,57 @@ def test_an_adopted_domain_survives_crashes_and_a_reload(make_cluster, make_libv
     reload_daemon(cluster)
     guest.wait_for_progress()
     crash_source_of_guest(guest)
+
+    guest.run_virsh("host-1", "suspend", "linux")
+    migration_id = guest.hold_migration("host-0", "commit", "5m")
+    cluster.crash_daemon("host-1")
+    guest.wait_for_outcome(migration_id, "aborted")
+    query = ("qemu-monitor-command", "linux", "--hmp", "info status")
+    wait_until(lambda: guest.run_virsh("host-1", *query).strip() == "VM status: paused",
+               "the host has restored the client's pause")
+
+
+def test_a_crash_in_a_handoff_leaves_no_domain_stopped_with_a_closed_qcow2_image(make_cluster, make_libvirtd,
+                                                                                 scratch_directory):
+    libvirtds = [make_libvirtd(f"host-{index}").start() for index in (0, 1)]
+    cluster = start_libvirt_cluster(make_cluster(), libvirtds)
+    create_file_disk(scratch_directory / "root.qcow2", "vdb")
+    cluster.import_image("qcow2", (scratch_directory / "root.qcow2").read_bytes())
+    cluster.run_json("disk", "create", "raw", "--size", "1G")
+    cluster.run_json("disk", "create", "root", "--size", "1G", "--base", "qcow2")
+    qcow2_disk = format_handoff_disk("root", "vdb").replace("type='raw'", "type='qcow2'")
+    guest = DomainGuest(cluster, scratch_directory, format_handoff_disk("raw", "vda") + qcow2_disk)
+    guest.adopt()
+    cluster.run_json("vm", "start", "linux", "--host", "host-0")
+    guest.wait_for_boot()
+    migration_id = guest.hold_migration("host-1", "commit", "5m")
+    cluster.crash_daemon("host-0")
+    guest.wait_for_outcome(migration_id, "aborted")
+    guest.assert_runs_only_on("host-0")
+
+    # After a failed `virsh migrate`, libvirt sends cont without waiting for a daemon. Before libvirt 9.2,
+    # that closes the image, and the VM must restart.
+    host = cluster.get_nodes()["host-0"]
+    guest.hold_migration("host-1", "commit", "5m")
+    cluster.signal_nodes(signal.SIGSTOP, "host-0")
+    os.kill(host["daemon_pid"], signal.SIGKILL)
+    run_program("timeout", "1", "virsh", "--connect", libvirtds[0].uri, "qemu-monitor-command", "linux",
+                "--hmp", "cont", exit_code=None)
+    synced_version = guest.read_status()["synced_version"]
+    os.kill(host["pid"], signal.SIGCONT)
+    wait_until(lambda: guest.read_status()["synced_version"] > synced_version, "the guest flushes again")
+
+
+def test_a_crash_directly_after_a_boot_restarts_a_domain_that_reports_disk_errors(make_cluster, make_libvirtd,
+                                                                                  scratch_directory):
+    libvirtd = make_libvirtd("host-0").start()
+    cluster = start_libvirt_cluster(make_cluster(), [libvirtd])
+    cluster.expected_crash_signals.add(signal.SIGKILL)
+    cluster.run_json("disk", "create", "root", "--size", "128M", "--base", "base")
+    disk = format_handoff_disk("root", "vda").replace("cache=", "error_policy='report' cache=")
+    DomainGuest(cluster, scratch_directory, disk).adopt()
+    daemon_pid = cluster.get_daemon_pid("host-0")
+    cluster.run_json("vm", "start", "linux")
+    [qemu_pid] = libvirtd.list_qemu_pids()
+    os.kill(daemon_pid, signal.SIGKILL)
+    wait_until(lambda: set(libvirtd.list_qemu_pids()) - {qemu_pid}, "the VM has restarted")

@@ -90,7 +90,9 @@ void QemuVm::continue_after_adoption() {
 // The previous daemon may have ended at any step of a handoff.
 Task<> QemuVm::recover_run_state() {
   const bool has_migrated = !(co_await query_status("query-migrate")).value_or("").empty();
+  co_await prepare_disk_activation();
   std::ignore = co_await wait_for_migration_end(adoption_->is_sending_externally);
+  co_await prepare_disk_activation();
   const uint64_t previous_cont_count = cont_count_;
   std::string status;
   while ((status = (co_await query_status("query-status")).value_or("")) == "finish-migrate") {

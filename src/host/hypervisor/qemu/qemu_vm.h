@@ -71,6 +71,8 @@ class QemuVm : public hypervisor::VirtualMachine {
   // QEMU learns the size of an export only in a handshake, and connects again only for a request.
   virtual Task<Result<>> renegotiate_export(std::string export_name, GuestDevice device);
   virtual bool can_interrupt_requests() const { return true; }
+  // After an adoption, it precedes each step that can make QEMU reactivate the disks of a stopped guest.
+  virtual Task<> prepare_disk_activation() { co_return; }
 
  private:
   static constexpr Duration kStatusPollInterval = 1ms;

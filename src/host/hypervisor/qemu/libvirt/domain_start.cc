@@ -85,6 +85,7 @@ Task<Result<std::unique_ptr<DomainVm>>> start_process(const DriverContext& conte
     }
   });
   CO_ASSIGN_OR_RETURN(xml, rewrite_domain_xml(xml, config, directory, extra_arguments));
+  CO_ASSIGN_OR_RETURN(const DomainDescription description, describe_domain(xml));
   if (config.external_start) {
     co_await config.external_start->start_process(std::move(xml));
   } else {
@@ -92,6 +93,7 @@ Task<Result<std::unique_ptr<DomainVm>>> start_process(const DriverContext& conte
   }
   CO_ASSIGN_OR_RETURN(auto vm,
                       co_await connect_to_domain(context, std::move(config), directory, std::move(client)));
+  vm->record_error_policies(description.disks);
   CO_RETURN_IF_ERROR(co_await vm->initialize_disks());
   std::ignore = co_await stop_initial_recording(directory, vm->wait_for_process_exit());
   has_started = true;
@@ -226,6 +228,7 @@ Task<Result<std::unique_ptr<DomainVm>>> reattach_domain(const DriverContext& con
   CO_ASSIGN_OR_RETURN(
       auto vm, co_await connect_to_domain(context, std::move(config), directory, context.create_client()));
   CO_RETURN_IF_ERROR(vm->initialize_disks_now());
+  vm->inherit_error_policies(state);
   vm->initialize_adopted(state);
   if (state.needs_definition()) {
     vm->request_definition();

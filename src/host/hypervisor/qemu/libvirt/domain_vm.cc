@@ -70,14 +70,8 @@ void DomainVm::start_tracking(bool is_paused_for_restart) {
   if (is_paused_for_reconnection_) {
     tracking_.spawn([this]() -> Task<> { std::ignore = co_await reconnect_and_continue(); });
   } else {
-    tracking_.spawn([this]() -> Task<> {
-      const Result<Json> status =
-          co_await get_monitor().execute_command("query-status", Json::object(), kNoCommandTimeout);
-      // Another client has paused the guest, so prepare_detach did not.
-      if (status && get_string(*status, "/status") != "running") {
-        std::ignore = co_await reconnect_disks();
-      }
-    });
+    // If another client has paused the guest, prepare_detach did not.
+    tracking_.spawn(reconnect_unless_running());
   }
   tracking_.spawn([this]() -> Task<> {
     for (std::string logged_error; !exit_.is_ready(); co_await sleep_for(kRefreshInterval)) {
@@ -110,6 +104,7 @@ Task<Result<>> DomainVm::refresh_state() {
   get_config().set_pinned(!state.spec.qemu().domain().blockers().empty() ||
                           observed_change_count_ != started_change_count_);
   handoff_disks_ = std::move(state.handoff_disks);
+  record_error_policies(handoff_disks_);
   refresh_disk_devices();
   co_await refresh_network(*state.spec.mutable_qemu());
   update_digest(state.spec);
@@ -336,13 +331,17 @@ Task<Result<>> DomainVm::release_domain() {
   co_return {};
 }
 
-bool DomainVm::can_retry_requests() const {
-  return std::ranges::all_of(handoff_disks_, &DomainDisk::stops_on_error);
+void DomainVm::record_error_policies(const std::vector<DomainDisk>& disks) {
+  const bool can_retry = std::ranges::all_of(
+      disks, [](const DomainDisk& disk) { return disk.disk_name.empty() || disk.stops_on_error; });
+  if (std::exchange(can_retry_requests_, can_retry) != can_retry) {
+    notify_state_observer();
+  }
 }
 
-// The error policies are unknown before the first refresh.
+// The disks' formats are unknown before the first refresh.
 bool DomainVm::can_repeat_requests() const {
-  return !handoff_disks_.empty() && can_retry_requests() && can_interrupt_requests();
+  return !handoff_disks_.empty() && can_retry_requests_ && can_interrupt_requests();
 }
 
 // A disk that arrived by block copy has kept the error policy of its device.
@@ -352,14 +351,14 @@ Task<> DomainVm::wait_until_detachable() {
   }
   const bool needs_libvirtd = get_process().get_directory().has_recorded_process();
   while (!co_await run_with_timeout(refresh_state(), kPauseTimeout, "reading the domain") && needs_libvirtd &&
-         !can_retry_requests() && !has_guest_exited_) {
+         !can_retry_requests_ && !has_guest_exited_) {
     log_warning("the stop waits for libvirtd, which must pause a guest: vm={}", get_config().spec.name());
     co_await sleep_for(kRefreshInterval);
   }
 }
 
 Task<> DomainVm::prepare_detach() {
-  if (!can_retry_requests()) {
+  if (!can_retry_requests_) {
     is_detach_prepared_ = true;
     std::ignore = co_await pause_for_reconnection(kPauseTimeout);
   }
@@ -397,6 +396,33 @@ Task<Result<>> DomainVm::reconnect_and_continue() {
     CO_RETURN_IF_ERROR(continuation);
   }
   co_return reconnection;
+}
+
+Task<> DomainVm::reconnect_unless_running() {
+  const Result<Json> status =
+      co_await get_monitor().execute_command("query-status", Json::object(), kNoCommandTimeout);
+  if (status && get_string(*status, "/status") != "running") {
+    std::ignore = co_await reconnect_disks();
+  }
+}
+
+// An activation rereads the header of a qcow2 image, and closes the image permanently if that request fails.
+// QEMU or libvirt may have started one while no daemon was running. Only a new process can open the image.
+Task<> DomainVm::prepare_disk_activation() {
+  if (!is_supervised_) {
+    co_return;
+  }
+  co_await reconnect_unless_running();
+  const Json blocks =
+      (co_await get_monitor().execute_command("query-block", Json::object(), kNoCommandTimeout))
+          .value_or(Json());
+  for (const Json& block : get_array(blocks)) {
+    if (block.contains("qdev") && !block.contains("inserted") && !block.value("removable", true)) {
+      log_error("killing a domain whose QEMU has closed a disk's image: vm={} device={}",
+                get_config().spec.name(), get_string(block, "/qdev"));
+      co_return get_process().kill();
+    }
+  }
 }
 
 // QEMU closes a qcow2 image permanently if a request fails while it reactivates that after an abort.
@@ -441,14 +467,15 @@ Result<std::string> DomainVm::detach() {
 
 // A guest that has not been paused for it would see its requests fail, and may then damage its data.
 std::string DomainVm::save_state() const {
-  return can_retry_requests() || is_detach_prepared_ || is_paused_for_reconnection_ ? QemuVm::save_state()
-                                                                                    : "";
+  return can_retry_requests_ || is_detach_prepared_ || is_paused_for_reconnection_ ? QemuVm::save_state()
+                                                                                   : "";
 }
 
 DetachedState DomainVm::make_detached_state() const {
   DetachedState state = QemuVm::make_detached_state();
   state.set_is_paused_for_restart(is_paused_for_reconnection_);
   state.set_needs_definition(needs_definition_);
+  state.set_reports_disk_errors(!can_retry_requests_);
   if (is_supervised_) {
     *state.mutable_supervised_process() = get_process().make_record();
   }

@@ -49,6 +49,11 @@ class DomainVm final : public QemuVm {
   Task<std::string> wait_for_process_exit() { return get_process().wait_for_exit(); }
   // Follows initialize_new or initialize_adopted.
   void start_tracking(bool is_paused_for_restart = false);
+  // A crash of the daemon may precede the first refresh, so the error policies are needed from the start.
+  void record_error_policies(const std::vector<DomainDisk>& disks);
+  void inherit_error_policies(const DetachedState& state) {
+    can_retry_requests_ = !state.reports_disk_errors();
+  }
   // Of an incoming copy: defines the domain on this host once it has resumed.
   void request_definition() { needs_definition_ = get_config().spec.qemu().domain().is_persistent(); }
 
@@ -82,9 +87,10 @@ class DomainVm final : public QemuVm {
   Task<Result<>> check_no_block_job();
   Task<Result<>> pause_for_reconnection(Duration timeout);
   Task<Result<>> reconnect_disks();
+  Task<> reconnect_unless_running();
   Task<Result<>> reconnect_and_continue();
+  Task<> prepare_disk_activation() override;
   Task<Result<>> release_domain();
-  bool can_retry_requests() const;
   bool can_interrupt_requests() const override;
   Task<Result<>> renegotiate_export(std::string export_name, GuestDevice device) override;
 
@@ -99,6 +105,8 @@ class DomainVm final : public QemuVm {
   // first may have begun under an earlier daemon.
   uint64_t started_change_count_ = 1;
   uint64_t observed_change_count_ = 0;
+  // QEMU stops the guest after a failed request of any handoff disk.
+  bool can_retry_requests_ = true;
   bool has_changed_during_handoff_ = false;
   bool needs_definition_ = false;
   bool is_supervised_ = false;
