@@ -44,7 +44,13 @@ and the handler of a fatal signal marks everything except static data and its ow
 
 ## Measurements
 
-[The performance page](../../docs/performance.md#daemon-restarts) has the campaign and the stalls.
+[The performance page](../../docs/performance.md#daemon-restarts) has the campaign and the stalls. Those are of `1c620f15`, on an AMD EPYC virtual machine that ran nothing else.
+The first runs shared 32 cores with other work, and all but two had a nice value of -10. The reacquisition took 50 to 250 ms in them.
+
+| The kill follows the writes | Load average | Stall of each run, ms | The old daemon's exit, ms |
+|---|---|---|---|
+| By 45 s, with the cache in huge pages | 84, 120, 126 | 371, **881**, **1,280** | 55 to 75 |
+| At once, with about half of it in huge pages | 90 to 160 | **1,719**, **1,895**, **2,158**, **2,207**, **2,261** | 830 to 1,290 |
 
 The first wrong guess was that the stall is the new daemon's recovery. Directly after a fill of 32 GiB at 700 MB/s, 0.8 to 1.3 s of it were the old daemon's exit: the kernel unmaps the cache before it
 closes the connections, and only 15 to 21 GiB had been collapsed into huge pages by then. A helper process that shares the address space would take that off the path on any host. It was not built, because it would
