@@ -106,9 +106,9 @@ def test_a_snapshot_into_an_existing_file_follows_the_commit_of_the_pin(guest):
     assert "did not pin domain linux" in create_snapshot(guest, "--reuse-external", exit_code=1).stderr
     assert guest.run_virsh("host-0", "domblklist", "linux").split()[1] == export_name
     # libvirt pauses the guest for a snapshot with memory, and must be able to resume it.
-    snapshot = guest.source.run_virsh("snapshot-create-as", "linux", "--no-metadata", "--reuse-external",
-                                      "--memspec", guest.directory / "memory", "--diskspec",
-                                      f"vda,file={guest.directory}/overlay.qcow2", exit_code=1)
+    snapshot = guest.source.run_virsh("snapshot-create-as", "linux", "--no-metadata", "--memspec",
+                                      guest.directory / "memory", "--diskspec",
+                                      f"vda,file={guest.directory}/unused.qcow2", exit_code=1)
     assert "did not pin domain linux" in snapshot.stderr or "canceled" in snapshot.stderr
     assert guest.source.list_domains("--state-running") == ["linux"]
     moved_socket.rename(hook_socket)
