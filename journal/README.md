@@ -62,6 +62,7 @@ Add each new entry to this index. The grouping is model-labelled.
 
 - [Carrying guest RAM](decisions/qemu-memory-stream.md)
 - [Copies in the relay of guest RAM](decisions/relay-copies.md)
+- [The timeline of a one-second drain](decisions/drain-timeline.md)
 - [Compressing guest RAM](decisions/memory-compression.md)
 - [Keeping the guarantees of one relayed stream with several channels](decisions/multifd-guarantees.md)
 - [Freezes and convergence under emulation](decisions/qemu-freezes.md)

@@ -69,7 +69,7 @@ The finished relay alternated with the previous one (`680597bf`) on the idle EPY
 | The machine's CPU time for that drain, s; Ceph takes 33.5 | 22.0 | 19.3 | |
 | Writes that those guests completed during the drain | 90% (86-92%) | 79% (78-82%) | 95% |
 
-Eight channels spend what splicing saves. Each guest stalls for about 110 ms after its resume, which is a larger share of a shorter drain; that probably explains only a part of the last row.
+Eight channels spend what splicing saves. Each guest stalls for about 110 ms after its resume, which is a larger share of a shorter drain; that explains [only a part](drain-timeline.md#the-writes-that-guests-complete) of the last row.
 
 **CPU time.** On this EPYC the cipher library runs its AVX2 code, without VAES. In a profile with 4 channels, encryption and decryption are 40% of the hosts' 2.3 s/GiB, so each alone exceeds the goal, at about 0.46.
 The two receives take 10%, and wake-ups and context switches 12%; no other function has more than 2.2%. The model, with one channel, no TLS framing and no acknowledgements, needs 0.63 to 0.74 and 0.52 to 0.58 there.
