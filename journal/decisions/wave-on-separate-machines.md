@@ -67,3 +67,22 @@ runs 1 to 3. In those runs, 23 to 25 of the 26 longest pauses had a host that lo
 ## After the changes to scheduling, the relay and the flow control
 
 **Question.** On one machine, the shared disk varied more than those changes. Do they change the pause or the drain time when each server has its own device and link?
+
+Another 93 machines ran two clusters side by side, one of `ef7d6988` and one of `937e8a76`, of which one at a time had load. The order was new, old, new, old, old, new.
+All six runs had 0 violations and left no VM behind.
+
+| Runs 1, 2, 3 | `ef7d6988` | `937e8a76` |
+|---|---|---|
+| Drain time, s | 38.1, 28.2, 41.9 | 55.3, 33.5, 88.5 |
+| Pause p50, ms | 17, 14, 15 | 17, 15, 19 |
+| Pause p99, ms | 74, 50, 49 | 88, 60, 101 |
+| Longest pause, ms | 206, 155, 107 | 275, 199, 260 |
+| Longest stall of a migrating guest, ms | 154, 114, 225 | 244, 294, 2,070 |
+| Aborted attempts | 0 | 0, 0, 2 |
+| % of CPU time stolen on the worst server | 54, 22, 19 | 62, 32, not evaluated |
+
+**The new build was slower in every pair, but the series is flawed.** Its first two runs had more stolen CPU time. No run's data was deleted before the audit, so both clusters
+filled the same disks: the third pair ran on nearly full ones, and a seventh run, with Linux guests, was refused because servers were full.
+
+**Question.** Is the slowdown real, and is it in the servers or in the hosts? A third of the wave has the same load on each server: 12 sources, 12 destinations and 4 servers, with
+empty disks for each run.
