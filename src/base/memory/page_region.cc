@@ -41,7 +41,8 @@ std::byte* map_file(size_t size, PageSource source) {
 }
 
 // By default, a fault gives a memory file only small pages, which delay the exit of the process by 70 ms for
-// each GiB. The collapse needs one resident page in each huge page, and fails for one that is being faulted in.
+// each GiB. The collapse needs one resident page in each huge page, and fails for one that is being faulted
+// in.
 void collapse_pages(std::span<std::byte> pages) {
   constexpr int kMaxAttemptCount = 3;
   for (size_t offset = 0; offset < pages.size(); offset += kHugePageSize) {

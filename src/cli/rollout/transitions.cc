@@ -177,9 +177,11 @@ Result<> advance_hosts(RolloutStep& step) {
   if (std::ranges::any_of(step.rollout.hosts(), is_daemon)) {
     RETURN_IF_ERROR(observe_daemons(step));
   }
-  if (auto& summary = step.observations.vm_summary;
-      summary && (summary->remaining_lifetime -= step.elapsed_duration) <= 0s) {
-    summary.reset();
+  if (auto& summary = step.observations.vm_summary) {
+    summary->remaining_lifetime -= step.elapsed_duration;
+    if (summary->remaining_lifetime <= 0s) {
+      summary.reset();
+    }
   }
   for (const v1::RolloutHost& host : step.rollout.hosts()) {
     update_observation(step, host);

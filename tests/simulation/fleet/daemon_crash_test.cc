@@ -108,7 +108,8 @@ TEST(DaemonCrashTest, GuestSurvivesACrashAtEachStepOfTheRestart) {
     fleet.restart_daemon(fleet.source);
     fleet.simulation.run_for(20ms);
     launcher.crash_after_steps(0);
-    if ((has_crashed = launcher.has_crashed())) {
+    has_crashed = launcher.has_crashed();
+    if (has_crashed) {
       fleet.restart_daemon(fleet.source);
     }
     ASSERT_TRUE(fleet.reads_all_data()) << "step_count=" << step_count;
@@ -183,7 +184,8 @@ TEST(DaemonCrashTest, StopOfAVmFlushesItsWritesAfterACrashAtEachStep) {
     ASSERT_TRUE(
         fleet.simulation.run_until([&] { return launcher.has_crashed() || stopped.is_ready(); }, 1min));
     launcher.crash_after_steps(0);
-    if ((has_crashed = launcher.has_crashed())) {
+    has_crashed = launcher.has_crashed();
+    if (has_crashed) {
       fleet.restart_daemon(fleet.source);
     }
     ASSERT_TRUE(fleet.simulation.run_until([&] { return stopped.is_ready(); }, 1min));

@@ -29,6 +29,7 @@ std::multiset<std::string> describe_inventory(const Inventory& inventory) {
   }
   for (const ReplicaTable::Row& row : inventory.replica_table.get_rows()) {
     std::vector<ServerId> server_ids;
+    server_ids.reserve(row.server_indexes.size());
     for (const uint32_t index : row.server_indexes) {
       server_ids.push_back(inventory.replica_table.get_servers()[index]->get_id());
     }

@@ -100,6 +100,7 @@ TEST_F(DaemonTest, AnEtcdMemberNeedsAQuorumAndMustHaveBeenDown) {
 
 TEST_F(DaemonTest, ServersGoTogetherOnlyWhileStorageCanSpareThem) {
   std::vector<v1::Node*> servers;
+  servers.reserve(5);
   for (int index = 0; index < 5; ++index) {
     servers.push_back(&add_entry("storage", std::to_string(index), index));
   }
