@@ -38,4 +38,4 @@ At `3d21efdf`, from a clean clone without ccache and with the packages installed
 | Sanitizer builds, lint, models, simulations with AddressSanitizer | 588, 223, 189, 635 |
 | The other tests with AddressSanitizer, ThreadSanitizer, fuzzing | 176 |
 
-The models leave most cores idle, and need no build. Starting them beside the sanitizer builds should save about 3 minutes, but was not tried.
+The models leave most cores idle, and need no build. They and the sanitizer builds now start beside the unit tests. That gain was not measured by itself.

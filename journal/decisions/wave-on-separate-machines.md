@@ -86,3 +86,36 @@ filled the same disks: the third pair ran on nearly full ones, and a seventh run
 
 **Question.** Is the slowdown real, and is it in the servers or in the hosts? A third of the wave has the same load on each server: 12 sources, 12 destinations and 4 servers, with
 empty disks for each run.
+
+The mixed variant has the new controller and hosts with the old servers. Each run had a slot of 62 s, which was too short: three drains were cut off, most runs ended before their pauses
+were reported, and none was audited. The time until 90% of the VMs had moved is interpolated between progress lines 5 s apart.
+
+| Three runs each, in rotating order | Old | New | Mixed |
+|---|---|---|---|
+| Until 90% of the VMs had moved, s | 19.7, 27.8, 24.3 | 38.1, 25.0, 23.4 | 25.5, 27.3, 25.5 |
+| Mean % of CPU time stolen on the servers | 13, 21, 17 | 30, 21, 15 | 12, 22, 20 |
+| Whole drain, s | 22.5, 39.6, 31.8 | over 41, 42.1, 35.4 | over 41, 34.9, over 41 |
+
+**Answer, in part.** Up to 90%, the time follows the stolen CPU time, and no build differs. The tail was longer with the new hosts in five of six runs, with either kind of server.
+The first suspect, the servers' lower estimate of the fixed cost, is therefore unlikely. The hosts' changes to the admission and to the scheduling of RAM copies were not tested apart.
+
+## Earlier waves
+
+One audited run each, on the same layout, of a build from before the catalog. Storage was ext4 on a loop device. Bold figures missed their goals.
+
+| Wave | Pause p50 / p99 / max, ms | Goal | Drain, s | Longest stall: migrating, bystander, ms | Read and flush ratios |
+|---|---|---|---|---|---|
+| Without RAM | 12 / 39 / **141** | 15 / 40 / 100 | 24 | **190**, **130** | 0.9, 1.3 |
+| With 1 MiB of RAM for each VM | 17 / 57 / 92 | 25 / 100 | 25 | 91, **179** | 1.2, 1.7 |
+| Without RAM; one server is frozen 5 s into the drain | 15 / 43 / 71 | p99 60 | 42 | 84, **106** | 0.7, **2.5** |
+| Without RAM; a lost server's 1,500 small replicas are rebuilt during a third of the drain | 14 / 43 / 97 | p99 1.5 times a plain wave's | 29 | **115**, **123** | 1.4, **2.3** |
+| With RAM, and 160 Linux guests of 256 MiB | 25 / **124** / 246 | 25 / 100 | 34 | **292**, **140** | **2.6**, **3.1** |
+| Its stand-ins | 24 / 102 / 246 | | | | |
+| Its Linux guests, which have no network device and are timed by their hosts | 80 / 174 / 185 | | | | |
+
+The first two rows, the third, and the rest ran on three different sets of machines. On the last, a plain wave had a p99 of 45 ms on the hosts' clocks.
+With Linux guests, emulation kept the destinations' cores 76% busy. In the first row, the network and the sync make up the pause:
+
+| Part | `stop` | `flush` | `transfer` | `peer_round_trip` | `load` | `storage_round_trip` | `storage_sync` | `resume` |
+|---|---|---|---|---|---|---|---|---|
+| p50 / p99, ms | 0.3 / 4.3 | 0.0 / 0.3 | 0.0 / 0.7 | 2.9 / 16 | 0.2 / 4.0 | 3.4 / 15 | 2.4 / 9.5 | 0.4 / 8.5 |
