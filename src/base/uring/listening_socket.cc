@@ -107,14 +107,16 @@ ListeningSocket::~ListeningSocket() {
 }
 
 // Polls and then calls accept4, because a cancelled IORING_OP_ACCEPT may already have taken a connection.
-Task<ConnectedSocket> ListeningSocket::accept(Ring& ring) {
+Task<ConnectedSocket> ListeningSocket::accept(Ring& ring) const {
+  // Several event loops accept from one socket.
+  thread_local size_t remaining_batch_size = 0;
   bool has_logged_failure = false;
   while (true) {
-    if (remaining_batch_size_ == 0) {
+    if (remaining_batch_size == 0) {
       co_await ring.wait_until_readable(descriptor_);
-      remaining_batch_size_ = kAcceptBatchSize;
+      remaining_batch_size = kAcceptBatchSize;
     }
-    --remaining_batch_size_;
+    --remaining_batch_size;
     SocketAddress peer;
     const int number = accept4(descriptor_->get(), peer.as_sockaddr(), &peer.length, SOCK_CLOEXEC);
     const int error_number = errno;
@@ -125,7 +127,7 @@ Task<ConnectedSocket> ListeningSocket::accept(Ring& ring) {
       }
       co_return {std::make_shared<Descriptor>(number), peer.is_unix() ? get_address() : peer.to_string()};
     }
-    remaining_batch_size_ = 0;
+    remaining_batch_size = 0;
     if (error_number == EAGAIN || error_number == ECONNABORTED) {
       continue;
     }

@@ -26,7 +26,7 @@ class ListeningSocket {
 
   // Retries while the process is out of descriptors or memory. Cancellation loses no connection.
   // The task must not outlive this object.
-  Task<ConnectedSocket> accept(Ring& ring);
+  Task<ConnectedSocket> accept(Ring& ring) const;
   std::string get_address() const { return address_.to_string(); }
 
  private:
@@ -37,8 +37,6 @@ class ListeningSocket {
   std::optional<ino_t> socket_file_inode_;
   // Empty unless the socket is retained.
   std::string store_name_;
-  // The connections that may be accepted without a wait.
-  size_t remaining_batch_size_ = 0;
 };
 
 }  // namespace handoff::uring
