@@ -12,10 +12,12 @@ launcher=(setarch --addr-no-randomize)
 "${launcher[@]}" true || launcher=()
 
 # Runs the fuzzer $1 with the libFuzzer arguments that follow. Only the scenario fuzzer needs a seed corpus.
+# The inputs in tests/fuzz/regressions/$1 have each caused a failure, and run first.
 run_fuzzer() {
   local prefix=$output_directory/$1
   local corpus_directories=("$prefix-corpus")
   [[ $1 != scenario ]] || corpus_directories+=(scenarios)
+  [[ ! -d tests/fuzz/regressions/$1 ]] || corpus_directories+=("tests/fuzz/regressions/$1")
   mkdir -p "$prefix-corpus"
   if ! UBSAN_OPTIONS=print_stacktrace=1 "${launcher[@]}" "build-asan/fuzz-bin/$1_fuzzer" \
     -runs="${run_counts[$1]}" -seed=1 -reload=0 -len_control=0 -timeout=120 -artifact_prefix="$prefix-" \

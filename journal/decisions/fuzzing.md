@@ -43,3 +43,16 @@ Edges include the simulator, libraries' templates and sanitizer checks.
 |---|---|---|
 | An NBD export name that ends in a truncated UTF-8 sequence aborted the server, and so the host. | Debian's libspdlog exports its own copy of fmt's functions, and the dynamic linker chose it. In that copy `{:?}` fails an assertion, so every message that quotes a peer's text was affected. | libfmt is linked first. `NbdServerTest.RefusesExportNameWithTruncatedUtf8Sequence` aborts if libspdlog is loaded first. |
 | A second recovery reported corruption after the first had succeeded. | The target was wrong: it declared a payload that overlapped later batch headers, which needs the secret store ID. | The target writes the payload that it declares. |
+
+## Second search
+
+A fixed seed does not repeat the inputs in another checkout, because the mutations depend on addresses and those on the path. A commit that had
+passed in one directory therefore failed in another. A short run that passes says little: the `recovery` target had this failure in 4 of 22,500
+executions, which is one run of 500 in eleven. Before a release, each target runs for at least 20 times its usual count.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| A second recovery reported a truncated segment after the first had succeeded. | The first start ignored an old header with an oversized list beyond the log's end. The log then grew up to that header, and the second start read its list before it compared its number. | The number is compared first. |
+| A host failed the check `the release omits a record`. | A layout gave sealed positions to a disk that the host was writing, and they raised its read floor. The first guess, a cache update with a position beyond the release's final one, was wrong for this input but has the same effect. | A leader ignores sealed positions, and a destination refuses a release that ends before its read floor. |
+
+The inputs are in `tests/fuzz/regressions`.

@@ -25,6 +25,14 @@ Result<std::vector<wire::Position>> decode_final_positions(const wire::Release& 
                         release.migration_id(), release.epoch(), log_id);
     }
     positions.push_back(wire::decode_position(entry->position()));
+    // A probe or a cache update has raised the read floor.
+    if (const wire::Position floor = log->get_replicas().get_read_floor(); positions.back() < floor) {
+      return make_error(ErrorCode::kStaleEpoch,
+                        "the release was already used or aborted, or omits a record: migration_id={} "
+                        "log_id={} final=({}, {}) committed=({}, {})",
+                        release.migration_id(), log_id, positions.back().epoch, positions.back().sequence,
+                        floor.epoch, floor.sequence);
+    }
   }
   return positions;
 }

@@ -75,7 +75,8 @@ void ReplicatedVolume::update_layout(const wire::VolumeLayout& layout) {
   }
   for (int index = 0; index < layout.logs_size(); ++index) {
     logs_[index]->get_replicas().update_layout(layout.logs(index));
-    if (index < layout.sealed_positions_size()) {
+    // The read floor of a leader is its last committed record.
+    if (index < layout.sealed_positions_size() && logs_[index]->find_leader() == nullptr) {
       raise_read_floor(index, wire::decode_position(layout.sealed_positions(index)));
     }
   }

@@ -63,8 +63,8 @@ class LogReplay {
  private:
   Task<Result<std::optional<StoredBatch>>> find_batch(Address previous_end, uint64_t number) {
     for (const Address address : {previous_end, make_address(get_segment_id(previous_end) + 1, 0)}) {
-      CO_ASSIGN_OR_RETURN(std::optional<StoredBatch> batch, co_await reader_.read_batch(address));
-      if (batch && batch->header.number == number) {
+      CO_ASSIGN_OR_RETURN(std::optional<StoredBatch> batch, co_await reader_.read_batch(address, number));
+      if (batch) {
         co_return batch;
       }
     }

@@ -230,6 +230,14 @@ TEST_F(OwnershipHandoffTest, RestartedDestinationCannotReuseItsEpoch) {
                ErrorCode::kStaleEpoch);
 }
 
+TEST_F(OwnershipHandoffTest, RejectsReleaseThatEndsBeforeTheReadFloor) {
+  ASSERT_OK_AND_ASSIGN(const auto release, release_group(first_host, second_host));
+  second_host.group->get_disk(0).raise_read_floor(0, {Epoch(release.epoch() + 2), Sequence(1)});
+  EXPECT_ERROR(second_host.run(second_host.group->get_destination().resume_released(release)),
+               ErrorCode::kStaleEpoch);
+  EXPECT_FALSE(second_host.can_serve());
+}
+
 TEST_F(OwnershipHandoffTest, RejectsReleaseForAnotherHostOrGroup) {
   ASSERT_OK_AND_ASSIGN(auto release, release_group(first_host, second_host));
   third_host.open_group(layout);

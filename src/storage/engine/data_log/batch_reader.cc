@@ -7,13 +7,14 @@ constexpr uint64_t kReadAheadSize = 128 * kKiB;
 
 }  // namespace
 
-Task<Result<std::optional<StoredBatch>>> BatchReader::read_batch(Address address) {
+Task<Result<std::optional<StoredBatch>>> BatchReader::read_batch(Address address,
+                                                                 std::optional<uint64_t> expected_number) {
   if (get_remaining_size(address) == 0) {
     co_return std::nullopt;
   }
   CO_ASSIGN_OR_RETURN(const Buffer block, co_await read_blocks(address, kBlockSize));
   const std::optional<BatchHeader> header = decode_batch_header(block.as_span(), store_id_, address);
-  if (!header) {
+  if (!header || header->number != expected_number.value_or(header->number)) {
     co_return std::nullopt;
   }
   should_read_ahead_ = header->get_size() <= kReadAheadSize / 4;

@@ -17,8 +17,10 @@ class BatchReader {
  public:
   BatchReader(SegmentPool& segments, uint64_t store_id) : segments_(segments), store_id_(store_id) {}
 
-  // Returns nullopt unless a batch with an intact header and operation list starts at `address`.
-  Task<Result<std::optional<StoredBatch>>> read_batch(Address address);
+  // Returns nullopt unless a batch with an intact header and operation list starts at `address`. The list
+  // of a batch that does not have expected_number is not read.
+  Task<Result<std::optional<StoredBatch>>> read_batch(Address address,
+                                                      std::optional<uint64_t> expected_number = std::nullopt);
   // Returns the intact headers in at most max_size bytes from `address`.
   Task<Result<std::vector<BatchHeader>>> find_headers(Address address, uint64_t max_size);
 
