@@ -38,6 +38,7 @@ bool is_recorded_command(std::string_view method_name) {
                                                 "ReleaseVm",
                                                 "ResizeDisk",
                                                 "RevertDisk",
+                                                "SetDiskLimits",
                                                 "SetVmAntiAffinity",
                                                 "SetVmRestartPriority",
                                                 "ShutDownVm",

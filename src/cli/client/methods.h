@@ -79,6 +79,10 @@ inline constexpr Method<v1::NameRequest, v1::Disk> kGetDisk{{"GetDisk", Retry::k
 inline constexpr Method<v1::NameRequest, wire::Empty> kDeleteDisk{{"DeleteDisk", Retry::kNever}};
 inline constexpr Method<v1::ResizeDiskRequest, v1::Disk> kResizeDisk{
     {"ResizeDisk", Retry::kIdempotentChange, 5min}};
+inline constexpr Method<v1::SetDiskLimitsRequest, v1::Disk> kSetDiskLimits{
+    {"SetDiskLimits", Retry::kIdempotentChange}};
+inline constexpr Method<v1::DiskTrafficRequest, v1::DiskTrafficList> kGetDiskTraffic{
+    {"GetDiskTraffic", Retry::kOnFailover}};
 inline constexpr Method<v1::AttachDiskRequest, v1::Attachment> kAttachDisk{
     {"AttachDisk", Retry::kNever, 5min}};
 inline constexpr Method<v1::MigrateRequest, v1::Migration> kTransferDisk{{"TransferDisk", Retry::kNever, 1h}};

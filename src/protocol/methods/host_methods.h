@@ -3,6 +3,7 @@
 // The methods of handoff-host that the controller calls. Method IDs are part of the wire format.
 
 #include "base/rpc/method.h"
+#include "protocol/disk_traffic.pb.h"
 #include "protocol/host.pb.h"
 #include "protocol/log_end.pb.h"
 #include "protocol/storage_check.pb.h"
@@ -42,6 +43,8 @@ inline constexpr rpc::Method<ChangeDomainRequest, ChangeDomainResponse> kChangeD
 inline constexpr rpc::Method<ResizeDiskRequest, Empty> kResizeDisk{275, "ResizeDisk", {Role::kController}};
 inline constexpr rpc::Method<PingServersRequest, PingServersResponse> kPingServers{
     230, "PingServers", {Role::kController}};
+inline constexpr rpc::Method<SampleDiskTrafficRequest, DiskTrafficSample> kSampleDiskTraffic{
+    280, "SampleDiskTraffic", {Role::kController}};
 inline constexpr rpc::Method<ReadLogEndRequest, LogEnd> kReadLogEnd{540, "ReadLogEnd", {Role::kController}};
 inline constexpr rpc::Method<FenceGroupRequest, Empty> kFenceGroup{550, "FenceGroup", {Role::kController}};
 // Tells a source in doubt that storage has committed the RESUMED record of its destination.
