@@ -5,6 +5,8 @@
 namespace handoff {
 namespace {
 
+constexpr Duration kMaxChargedStepDuration = 100ms;
+
 thread_local Executor* current_executor = nullptr;
 
 }  // namespace
@@ -15,8 +17,7 @@ void Waiter::wake() {
   if (executor_->on_ready_ && !executor_->has_ready_tasks()) {
     executor_->on_ready_();
   }
-  (root_->priority == TaskPriority::kHigh ? executor_->high_priority_ready_ : executor_->ready_)
-      .push_back(*this);
+  executor_->queues_[static_cast<size_t>(root_->priority)].tasks.push_back(*this);
 }
 
 void Waiter::await_suspend(std::coroutine_handle<> handle) {
@@ -45,40 +46,44 @@ TimePoint Executor::get_next_deadline() const {
   return timers_.empty() ? kNoDeadline : timers_.begin()->deadline_;
 }
 
+// Queues with equal run times take turns. An empty queue accumulates no credit.
+Executor::RunQueue& Executor::select_queue() {
+  RunQueue* selected = nullptr;
+  for (size_t offset = 1; offset <= queues_.size(); ++offset) {
+    RunQueue& queue = queues_[(last_queue_index_ + offset) % queues_.size()];
+    if (!queue.tasks.empty() && (selected == nullptr || queue.excess_run_time < selected->excess_run_time)) {
+      selected = &queue;
+    }
+  }
+  last_queue_index_ = selected - queues_.data();
+  const Duration min_run_time = selected->excess_run_time;
+  for (RunQueue& queue : queues_) {
+    queue.excess_run_time = std::max(queue.excess_run_time - min_run_time, Duration::zero());
+  }
+  return *selected;
+}
+
 void Executor::run_ready_tasks(size_t max_resume_count, TimePoint end_time) {
   const Activation activation(*this);
-  const TimePoint now = get_time();
+  TimePoint now = get_time();
   while (get_next_deadline() <= now) {
     Waiter& expired = *timers_.begin();
     expired.timed_out_ = true;
     expired.wake();
   }
-  const auto resume_first_task = [this](detail::List<Waiter>& queue) {
-    const Waiter& waiter = queue.front();
-    queue.pop_front();
+  for (size_t count = 0; count < max_resume_count && has_ready_tasks(); ++count) {
+    RunQueue& queue = select_queue();
+    const Waiter& waiter = queue.tasks.front();
+    queue.tasks.pop_front();
     running_root_ = waiter.root_;
     running_root_->is_running = true;
     waiter.handle_.resume();
     running_root_->is_running = false;
     TaskScope::delete_if_ended(std::exchange(running_root_, nullptr));
-  };
-  for (size_t count = 0; count < max_resume_count && has_ready_tasks(); ++count) {
-    if (!high_priority_ready_.empty() && (ready_.empty() || last_priority_ == TaskPriority::kNormal)) {
-      last_priority_ = TaskPriority::kHigh;
-      const TimePoint step_start_time = get_time();
-      resume_first_task(high_priority_ready_);
-      // The normal tasks get as much time. With one step each, long steps of high priority would starve them.
-      const TimePoint step_end_time = get_time();
-      const TimePoint share_end_time = step_end_time + (step_end_time - step_start_time);
-      while (!ready_.empty() && get_time() < share_end_time) {
-        last_priority_ = TaskPriority::kNormal;
-        resume_first_task(ready_);
-      }
-    } else {
-      last_priority_ = TaskPriority::kNormal;
-      resume_first_task(ready_);
-    }
-    if (has_ready_tasks() && get_time() >= end_time) {
+    const TimePoint step_start_time = std::exchange(now, get_time());
+    // A pause of the process during a step must not block the queue for as long afterwards.
+    queue.excess_run_time = std::min(now - step_start_time, kMaxChargedStepDuration);
+    if (now >= end_time) {
       break;
     }
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <boost/intrusive/list.hpp>
 #include <boost/intrusive/set.hpp>
 #include <concepts>
@@ -15,9 +16,9 @@ namespace handoff {
 class Executor;
 class Waiter;
 
-// After each step of high priority, the normal tasks run for as long, and at least one step. A task with many
-// short steps then does not wait for their whole backlog at each, and neither priority starves.
-enum class TaskPriority : uint8_t { kNormal, kHigh };
+// Each priority has a run queue, and those with ready tasks share the time equally. A task with many short
+// steps then does not wait at each for the backlog of another priority, and no priority starves.
+enum class TaskPriority : uint8_t { kNormal, kHigh, kHeartbeat };
 
 namespace detail {
 
@@ -100,7 +101,9 @@ class Executor {
 
   TimePoint get_time() const { return clock_.get_time(); }
   TimePoint get_turn_start_time() const { return clock_.get_turn_start_time(); }
-  bool has_ready_tasks() const { return !ready_.empty() || !high_priority_ready_.empty(); }
+  bool has_ready_tasks() const {
+    return !queues_[0].tasks.empty() || !queues_[1].tasks.empty() || !queues_[2].tasks.empty();
+  }
   // True if the running task has cancelled its own scope, whose owner may then be destroyed.
   bool is_running_task_cancelled() const { return running_root_ != nullptr && !running_root_->is_linked(); }
   // Also applies to the tasks that it spawns from now on. Precondition: a task is running.
@@ -109,18 +112,27 @@ class Executor {
   TimePoint get_next_deadline() const;
 
   // Expires due timers, then resumes at most max_resume_count coroutines, and none after end_time except the
-  // first. A step of high priority and the normal tasks' equal time count as one.
+  // first.
   void run_ready_tasks(size_t max_resume_count, TimePoint end_time = kNoDeadline);
 
  private:
   friend class TaskScope;
   friend class Waiter;
 
+  struct RunQueue {
+    detail::List<Waiter> tasks;
+    // How much longer its tasks have run than those of the queue that was selected last.
+    Duration excess_run_time{};
+  };
+
+  // Precondition: has_ready_tasks().
+  RunQueue& select_queue();
+
   const Clock& clock_;
   std::function<void()> on_ready_;
-  detail::List<Waiter> ready_;
-  detail::List<Waiter> high_priority_ready_;
-  TaskPriority last_priority_ = TaskPriority::kNormal;
+  // Indexed by TaskPriority.
+  std::array<RunQueue, 3> queues_;
+  size_t last_queue_index_ = 0;
   boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>> timers_;
   detail::RootTask* running_root_ = nullptr;
 };

@@ -36,31 +36,68 @@ TEST_F(ExecutorTest, AlternatesBetweenThePrioritiesWhichSpawnedTasksInherit) {
   EXPECT_THAT(events, ElementsAre(11, 1, 12, 2, 13, 3));
 }
 
-TEST(ExecutorPriorityTest, NormalTasksRunAsLongAsTheLastStepOfHighPriority) {
+class ExecutorPriorityTest : public testing::Test {
+ protected:
   struct SteppedClock final : Clock {
     TimePoint get_time() const override { return time; }
     TimePoint time;
-  } clock;
-  Executor executor(clock);
-  const Executor::Activation activation(executor);
-  std::vector<int> events;
-  TaskScope scope;
-  const auto spawn_recorders = [&](std::initializer_list<int> values, Duration duration) {
+  };
+
+  // Precondition: a task is running.
+  void spawn_recorders(TaskPriority priority, std::initializer_list<int> values, Duration duration) {
+    set_task_priority(priority);
     for (const int value : values) {
-      scope.spawn([&, value, duration]() -> Task<> {
+      scope.spawn([this, value, duration]() -> Task<> {
         clock.time += duration;
         co_return events.push_back(value);
       });
     }
-  };
-  scope.spawn([&]() -> Task<> {
-    spawn_recorders({1, 2, 3, 4, 5}, 1ms);
-    set_task_priority(TaskPriority::kHigh);
-    spawn_recorders({11, 12}, 3ms);
-    co_return;
+  }
+
+  void run_tasks(const std::function<void()>& spawn_tasks) {
+    scope.spawn([&]() -> Task<> { co_return spawn_tasks(); });
+    executor.run_ready_tasks(100);
+  }
+
+  SteppedClock clock;
+  Executor executor{clock};
+  const Executor::Activation activation{executor};
+  std::vector<int> events;
+  TaskScope scope;
+};
+
+TEST_F(ExecutorPriorityTest, NormalTasksRunAsLongAsTheLastStepOfHighPriority) {
+  run_tasks([this] {
+    spawn_recorders(TaskPriority::kNormal, {1, 2, 3, 4, 5}, 1ms);
+    spawn_recorders(TaskPriority::kHigh, {11, 12}, 3ms);
   });
-  executor.run_ready_tasks(100);
   EXPECT_THAT(events, ElementsAre(11, 1, 2, 3, 12, 4, 5));
+}
+
+TEST_F(ExecutorPriorityTest, ShortHeartbeatStepsRunAsLongAsTheStepsOfOtherPriorities) {
+  run_tasks([this] {
+    spawn_recorders(TaskPriority::kNormal, {1, 2}, 3ms);
+    spawn_recorders(TaskPriority::kHigh, {11, 12}, 3ms);
+    spawn_recorders(TaskPriority::kHeartbeat, {21, 22, 23, 24, 25}, 1ms);
+  });
+  EXPECT_THAT(events, ElementsAre(11, 21, 1, 22, 23, 2, 12, 24, 25));
+}
+
+TEST_F(ExecutorPriorityTest, PriorityWithoutReadyTasksAccumulatesNoCredit) {
+  run_tasks([this] { spawn_recorders(TaskPriority::kNormal, {1, 2, 3}, 1ms); });
+  run_tasks([this] {
+    spawn_recorders(TaskPriority::kNormal, {4, 5}, 1ms);
+    spawn_recorders(TaskPriority::kHigh, {11, 12}, 1ms);
+  });
+  EXPECT_THAT(events, ElementsAre(1, 2, 3, 11, 4, 12, 5));
+}
+
+TEST_F(ExecutorPriorityTest, PauseOfTheProcessDelaysAPriorityByAtMost100Milliseconds) {
+  run_tasks([this] {
+    spawn_recorders(TaskPriority::kNormal, {1, 2, 3, 4}, 40ms);
+    spawn_recorders(TaskPriority::kHigh, {11, 12}, 10s);
+  });
+  EXPECT_THAT(events, ElementsAre(11, 1, 2, 3, 12, 4));
 }
 
 TEST_F(ExecutorTest, RunsTimersByDeadlineThenBySubmissionOrder) {
