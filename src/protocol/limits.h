@@ -35,6 +35,8 @@ inline constexpr uint64_t kMaxReadSize = 4 * kMiB;
 inline constexpr uint64_t kSegmentAlignment = 4 * kMiB;
 inline constexpr int kMaxLogsPerDisk = 8;
 inline constexpr int kMaxDisksPerGroup = 16;
+// Of one disk's chain, without its base image.
+inline constexpr int kMaxLayerCount = 128;
 
 // The load of a transfer in bytes, including the record header and index entry of each extent.
 constexpr uint64_t compute_transfer_cost(uint64_t byte_count, uint64_t extent_count) {
