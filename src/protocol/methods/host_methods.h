@@ -42,7 +42,7 @@ inline constexpr rpc::Method<ChangeDomainRequest, ChangeDomainResponse> kChangeD
     262, "ChangeDomain", {Role::kController}};
 inline constexpr rpc::Method<ResizeDiskRequest, Empty> kResizeDisk{275, "ResizeDisk", {Role::kController}};
 inline constexpr rpc::Method<SealDisksRequest, SealDisksResponse> kSealDisks{
-    280, "SealDisks", {Role::kController}};
+    285, "SealDisks", {Role::kController}};
 inline constexpr rpc::Method<PingServersRequest, PingServersResponse> kPingServers{
     230, "PingServers", {Role::kController}};
 inline constexpr rpc::Method<SampleDiskTrafficRequest, DiskTrafficSample> kSampleDiskTraffic{
