@@ -31,6 +31,7 @@ bool is_recorded_command(std::string_view method_name) {
                                                 "DetachDisk",
                                                 "DetachVmDisk",
                                                 "FlattenDisk",
+                                                "ImportDisk",
                                                 "ImportImage",
                                                 "MigrateVm",
                                                 "RebalanceStorage",

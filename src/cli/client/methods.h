@@ -79,6 +79,9 @@ inline constexpr Method<v1::NameRequest, v1::Disk> kGetDisk{{"GetDisk", Retry::k
 inline constexpr Method<v1::NameRequest, wire::Empty> kDeleteDisk{{"DeleteDisk", Retry::kNever}};
 inline constexpr Method<v1::ResizeDiskRequest, v1::Disk> kResizeDisk{
     {"ResizeDisk", Retry::kIdempotentChange, 5min}};
+inline constexpr Method<v1::RevertDiskRequest, v1::Disk> kRevertDisk{{"RevertDisk", Retry::kNever, 5min}};
+inline constexpr Method<v1::NameRequest, v1::Disk> kFlattenDisk{
+    {"FlattenDisk", Retry::kIdempotentChange, 24h}};
 inline constexpr Method<v1::SetDiskLimitsRequest, v1::Disk> kSetDiskLimits{
     {"SetDiskLimits", Retry::kIdempotentChange}};
 inline constexpr Method<v1::DiskTrafficRequest, v1::DiskTrafficList> kGetDiskTraffic{
@@ -87,6 +90,13 @@ inline constexpr Method<v1::AttachDiskRequest, v1::Attachment> kAttachDisk{
     {"AttachDisk", Retry::kNever, 5min}};
 inline constexpr Method<v1::MigrateRequest, v1::Migration> kTransferDisk{{"TransferDisk", Retry::kNever, 1h}};
 inline constexpr Method<v1::DetachDiskRequest, v1::Disk> kDetachDisk{{"DetachDisk", Retry::kNever, 1h}};
+
+inline constexpr Method<v1::CreateSnapshotRequest, v1::Snapshot> kCreateSnapshot{
+    {"CreateSnapshot", Retry::kNever, 1h}};
+inline constexpr Method<v1::ListSnapshotsRequest, v1::SnapshotList> kListSnapshots{
+    {"ListSnapshots", Retry::kOnFailover}};
+inline constexpr Method<v1::NameRequest, v1::Snapshot> kGetSnapshot{{"GetSnapshot", Retry::kOnFailover}};
+inline constexpr Method<v1::NameRequest, wire::Empty> kDeleteSnapshot{{"DeleteSnapshot", Retry::kNever}};
 
 inline constexpr Method<v1::CreateVmRequest, v1::Vm> kCreateVm{{"CreateVm", Retry::kNever, 5min}};
 inline constexpr Method<v1::AdoptVmRequest, v1::Vm> kAdoptVm{{"AdoptVm", Retry::kNever, 5min}};

@@ -24,6 +24,11 @@ struct ControllerOptions {
   // The replicas of a storage server that has not reported for this long are rebuilt on other servers.
   Duration storage_down_timeout = 10min;
   Duration replica_scan_interval = 30s;
+  // The sizes of all disks may add up to this multiple of the data that the pool can store. A limit refuses a
+  // disk that could fill the pool many times over. It is off (0) by default, because the safe ratio depends
+  // on how full a site's disks get, and servers refuse the fastest growth anyway. Set it once the used bytes
+  // of the disks are known. See journal/decisions/usage-and-exports.md.
+  uint64_t max_overcommit_ratio = 0;
   // Above these counts, each new record erases up to two of the oldest.
   uint64_t max_finished_migration_count = 20'000;
   uint64_t max_finished_command_count = 10'000;

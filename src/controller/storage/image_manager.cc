@@ -1,94 +1,15 @@
 #include "controller/storage/image_manager.h"
 
-#include <deque>
-
 #include "base/common/names.h"
 #include "base/common/ranges.h"
 #include "base/common/units.h"
-#include "base/io/combinators.h"
 #include "controller/placement/replica_placement.h"
 #include "controller/state/layouts.h"
-#include "ownership/ownership_group.h"
-#include "protocol/limits.h"
+#include "controller/storage/chunk_writer.h"
 #include "protocol/methods/repair_methods.h"
 #include "replication/repair/repair.h"
 
 namespace handoff::controller {
-namespace {
-
-constexpr Duration kStorageTimeout = 60s;
-constexpr Duration kLayoutUpdateInterval = 1s;
-constexpr size_t kMaxInFlightRecordCount = 32;
-
-// Appends validated chunks to a volume, with a bounded number of uncommitted records.
-class ChunkWriter {
- public:
-  explicit ChunkWriter(replication::VolumeStore& volume) : volume_(volume) {}
-
-  Task<Result<>> write_chunk(v1::DataChunk chunk) {
-    const replication::VolumeGeometry& geometry = volume_.get_geometry();
-    const uint64_t length = align_up(chunk.data().size(), kSectorSize);
-    if (chunk.offset() % kSectorSize != 0 || chunk.offset() < next_offset_ ||
-        chunk.offset() > geometry.size ||
-        length > std::min(wire::kMaxRecordPayloadSize, geometry.size - chunk.offset()) ||
-        (length != chunk.data().size() && chunk.offset() + length != geometry.size)) {
-      co_return make_error(
-          ErrorCode::kInvalidArgument,
-          "chunks must be sector-aligned, ascending, inside the image and at most {}: offset={} "
-          "length={} previous_end={} image_size={}",
-          format_size(wire::kMaxRecordPayloadSize), chunk.offset(), chunk.data().size(), next_offset_,
-          geometry.size);
-    }
-    const auto bytes = std::make_shared<std::string>(std::move(*chunk.mutable_data()));
-    bytes->resize(length);
-    const Buffer data(bytes, std::as_writable_bytes(std::span(*bytes)));
-    next_offset_ = chunk.offset() + length;
-    for (ByteRange remaining{chunk.offset(), length}; remaining.length > 0;) {
-      const ByteRange range = take_aligned_prefix(remaining, geometry.segment_size);
-      const size_t log_index = geometry.get_log_index(range.offset);
-      CO_RETURN_IF_ERROR(co_await wait_for_commits(kMaxInFlightRecordCount - 1));
-      CO_RETURN_IF_ERROR(
-          co_await volume_.wait_for_capacity(log_index, range.length, wire::TRAFFIC_CLASS_WRITEBACK));
-      commits_.push_back(volume_.append(log_index, {{range}},
-                                        {data.slice(range.offset - chunk.offset(), range.length)},
-                                        wire::TRAFFIC_CLASS_WRITEBACK));
-    }
-    co_return {};
-  }
-
-  Task<Result<>> wait_for_commits(size_t max_in_flight_count) {
-    for (; commits_.size() > max_in_flight_count; commits_.pop_front()) {
-      CO_RETURN_IF_ERROR(co_await commits_.front().wait());
-    }
-    co_return {};
-  }
-
- private:
-  replication::VolumeStore& volume_;
-  uint64_t next_offset_ = 0;
-  std::deque<Future<Result<>>> commits_;
-};
-
-wire::GroupLayout build_import_layout(const Inventory& inventory, const stored::Image& image) {
-  wire::GroupLayout layout;
-  layout.set_group_id(image.volume().id());
-  *layout.mutable_ownership_log() = build_log_layout(inventory, LogId(image.import_log_id()));
-  *layout.add_disks()->mutable_overlay() = build_volume_layout(inventory, image.volume());
-  return layout;
-}
-
-// All replicas of a log can move, or change their addresses, between two writes.
-Task<> update_import_layout(Inventory& inventory, const stored::Image& image,
-                            ownership::OwnershipGroup& ownership) {
-  while (true) {
-    co_await sleep_for(kLayoutUpdateInterval);
-    const wire::GroupLayout layout = build_import_layout(inventory, image);
-    co_await inventory.sync();
-    ownership.update_layout(layout);
-  }
-}
-
-}  // namespace
 
 ImageManager::ImageManager(const TermContext& context, LogManager& logs)
     : context_(context), inventory_(context.inventory), logs_(logs) {
@@ -139,39 +60,16 @@ Task<Result<>> ImageManager::import_image(v1::ImageHeader header, ChunkSource re
 }
 
 Task<Result<>> ImageManager::write_image(Image& image, ChunkSource read_chunk) {
-  std::vector<LogId> log_ids(image.record.volume().log_ids().begin(), image.record.volume().log_ids().end());
-  log_ids.push_back(LogId(image.record.import_log_id()));
-  CO_RETURN_IF_ERROR(co_await logs_.create_logs(std::move(log_ids)));
-  wire::GroupLayout layout = build_import_layout(inventory_, image.record);
-  // This is the only acquisition of these logs, so they are empty.
-  *layout.mutable_ownership_log()->mutable_known_end() = wire::encode_position({});
-  for (wire::LogLayout& log : *layout.mutable_disks(0)->mutable_overlay()->mutable_logs()) {
-    *log.mutable_known_end() = wire::encode_position({});
-  }
-  co_await inventory_.sync();
-  ownership::OwnershipGroup ownership(context_.storage_pool, std::move(layout));
-  TaskScope layout_updates;
-  layout_updates.spawn(update_import_layout(inventory_, image.record, ownership));
-  const auto run_step = [](Task<Result<>> step) {
-    return run_with_timeout(std::move(step), kStorageTimeout, "a write of the image to storage");
-  };
-  CO_RETURN_IF_ERROR(co_await run_step(ownership.acquire_ownership(wire::OPEN_MODE_ACQUIRE)));
-
-  ChunkWriter writer(ownership.get_disk(0));
-  while (true) {
+  const auto read_and_count = [&]() -> Task<Result<std::optional<v1::DataChunk>>> {
     CO_ASSIGN_OR_RETURN(std::optional<v1::DataChunk> chunk, co_await read_chunk());
-    if (!chunk) {
-      break;
+    if (chunk) {
+      inventory_.edit_without_saving(image).set_data_bytes(image.record.data_bytes() + chunk->data().size());
     }
-    if (chunk->data().empty()) {
-      continue;
-    }
-    inventory_.edit_without_saving(image).set_data_bytes(image.record.data_bytes() + chunk->data().size());
-    CO_RETURN_IF_ERROR(co_await run_step(writer.write_chunk(std::move(*chunk))));
-  }
-  CO_RETURN_IF_ERROR(co_await run_step(writer.wait_for_commits(0)));
-  const std::vector<wire::Position> positions = ownership.get_committed_positions(0);
-  CO_RETURN_IF_ERROR(co_await run_step(ownership.detach_disks()));
+    co_return std::move(chunk);
+  };
+  CO_ASSIGN_OR_RETURN(const std::vector<wire::Position> positions,
+                      co_await write_new_volume(context_, logs_, image.record.volume(),
+                                                LogId(image.record.import_log_id()), read_and_count));
   seal_image(image, positions);
   co_return {};
 }
