@@ -89,5 +89,6 @@ Task<> WorkQueue<Id>::process_item(Id id, Item& item) {
 
 template class WorkQueue<GroupId>;
 template class WorkQueue<LogId>;
+template class WorkQueue<VolumeId>;
 
 }  // namespace handoff::controller

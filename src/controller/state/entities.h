@@ -34,6 +34,8 @@ struct ResourceRequest {
   bool is_boot = false;
   // The source of a migration sends RAM in a stream that hosts of version 0.2.0 cannot receive.
   bool needs_memory_stream = false;
+  // A disk has layers, which hosts of version 0.2.0 would ignore.
+  bool has_layers = false;
   std::string vm_name;
   std::vector<std::string> anti_affinity_groups;
   // If not empty, the hosts of this zone are preferred.
@@ -126,6 +128,8 @@ struct Host : StoredEntity<stored::Host> {
   bool is_up() const { return state == v1::NODE_STATE_UP; }
   // Whether it executes commands, healthy or not.
   bool is_reporting() const { return is_up() || state == v1::NODE_STATE_UNHEALTHY; }
+  // False for a host that has not reported to this leader.
+  bool supports_layers() const { return link_bytes_per_second.has_value(); }
   // Returns why the state is not UP, or an empty string.
   std::string describe_state() const;
   void update_known_status(const wire::HostStatus& status);
@@ -188,16 +192,66 @@ struct Log : StoredEntity<stored::Log> {
   LogId get_id() const { return LogId(record.id()); }
 };
 
+// See stored::Layer.id.
+using LayerId = VolumeId;
+
+// What lies directly below a disk or a layer. At most one member is set.
+struct ChainParent {
+  LayerId layer_id;
+  std::string image_name;
+
+  friend bool operator==(const ChainParent&, const ChainParent&) = default;
+};
+
+ChainParent get_chain_parent(const auto& record) {
+  return {LayerId(record.parent_layer_id()), record.base_image()};
+}
+
+void set_chain_parent(auto& record, const ChainParent& parent) {
+  record.set_parent_layer_id(parent.layer_id);
+  record.set_base_image(parent.image_name);
+}
+
+struct Layer : StoredEntity<stored::Layer> {
+  ChainParent indexed_parent;
+  ChainParent indexed_replaced_parent;
+  // See pin_chain: of every layer of a pinned chain, and of its first one.
+  mutable std::weak_ptr<void> chain_pin;
+  mutable std::weak_ptr<void> snapshot_pin;
+
+  LayerId get_id() const { return LayerId(record.id()); }
+  bool is_sealed() const { return !record.volume().sealed_positions().empty(); }
+  bool is_pinned() const { return !chain_pin.expired(); }
+};
+
+// The records that name a layer.
+struct LayerReferences {
+  std::string snapshot_name;
+  std::set<std::string> disk_names;
+  std::set<LayerId> child_ids;
+  // The layers whose stored::ReplacedChain names it.
+  std::set<LayerId> replacement_ids;
+
+  size_t count_children() const { return disk_names.size() + child_ids.size() + replacement_ids.size(); }
+  bool is_empty() const { return snapshot_name.empty() && count_children() == 0; }
+};
+
+using Snapshot = StoredEntity<stored::Snapshot>;
+
 struct Image : StoredEntity<stored::Image> {
+  // The disks and the layers that name it.
   std::set<std::string> clone_names;
+  std::set<LayerId> layer_ids;
 
   bool is_complete() const { return !record.volume().sealed_positions().empty(); }
+  bool is_referenced() const { return !clone_names.empty() || !layer_ids.empty(); }
 };
 
 struct Disk : StoredEntity<stored::Disk> {
   GroupId group_id;
   // Its part of Inventory::provisioned_bytes.
   uint64_t counted_size = 0;
+  ChainParent indexed_parent;
 };
 
 struct Group : StoredEntity<stored::Group> {

@@ -46,6 +46,12 @@ Result<> check_affinity_and_machine(const Host& host, const ResourceRequest& dem
         "host {} runs version 0.2.0, which cannot receive RAM from an upgraded host; upgrade it first",
         host.get_name());
   }
+  if (demand.has_layers && !host.supports_layers()) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "host {} runs version 0.2.0, which cannot read the layers of a snapshot; upgrade it first",
+        host.get_name());
+  }
   return check_machine(host, demand);
 }
 

@@ -275,6 +275,7 @@ void Inventory::save_entity(Disk& disk) {
 void Inventory::index_disk(Disk& disk) {
   const uint64_t size = disk.record.volume().size();
   provisioned_bytes += size - std::exchange(disk.counted_size, size);
+  set_disk_parent(disk, get_chain_parent(disk.record));
 }
 
 void Inventory::erase_disk(const std::string& name) {
@@ -284,11 +285,8 @@ void Inventory::erase_disk(const std::string& name) {
 
 void Inventory::remove_disk(const std::string& name) {
   const auto node = disks.extract(name);
-  const stored::Disk& record = node.mapped().record;
   provisioned_bytes -= node.mapped().counted_size;
-  if (!record.base_image().empty()) {
-    images.at(record.base_image()).clone_names.erase(record.name());
-  }
+  set_disk_parent(node.mapped(), {});
 }
 
 std::shared_ptr<Group> Inventory::add_group(stored::Group record) {

@@ -102,7 +102,16 @@ class Inventory {
   void delete_host(const std::string& name);
   void erase_log(LogId log_id);
   void erase_image(const std::string& name);
-  // Precondition: the base image exists.
+  // Precondition: no record names the layer.
+  void erase_layer(LayerId layer_id);
+  const LayerReferences& get_references(LayerId layer_id) const;
+  // `observer`, which may be null, gets each layer that was edited or erased, that has lost a reference, or
+  // whose child was edited. It must not edit a record.
+  void set_layer_observer(std::function<void(LayerId)> observer) { layer_observer_ = std::move(observer); }
+  // Precondition: its layers exist, and belong to no other snapshot.
+  void add_snapshot(stored::Snapshot record);
+  void erase_snapshot(const std::string& name);
+  // Precondition: the base image or the parent layer exists.
   void add_disk(stored::Disk record);
   void erase_disk(const std::string& name);
   // Precondition: the disks exist, and belong to no other group.
@@ -145,6 +154,8 @@ class Inventory {
   EntityMap<ServerId, StorageServer> servers;
   EntityMap<LogId, Log> logs;
   EntityMap<std::string, Image> images;
+  EntityMap<LayerId, Layer> layers;
+  EntityMap<std::string, Snapshot> snapshots;
   EntityMap<std::string, Disk> disks;
   EntityMap<GroupId, std::shared_ptr<Group>> groups;
   EntityMap<std::string, std::shared_ptr<Group>> vms;
@@ -196,6 +207,7 @@ class Inventory {
   void save_entity(Rollout& rollout) = delete;
   void save_entity(Host& host);
   void save_entity(Log& log);
+  void save_entity(Layer& layer);
   void save_entity(Disk& disk);
   void save_entity(Group& group);
 
@@ -210,6 +222,8 @@ class Inventory {
   Result<> insert_record(stored::StorageServer record);
   Result<> insert_record(stored::Log record);
   Result<> insert_record(stored::Image record);
+  Result<> insert_record(stored::Layer record);
+  Result<> insert_record(stored::Snapshot record);
   Result<> insert_record(stored::Disk record);
   Result<> insert_record(stored::Group record);
   Result<> insert_record(v1::Migration record);
@@ -223,6 +237,7 @@ class Inventory {
   Result<> insert_record(stored::RecentVmEvents record);
   Result<> insert_record(stored::VmEventChunk record);
   Result<> check_logs_exist(const stored::Volume& volume) const;
+  Result<> check_chains() const;
   // Prepares for the insertion of the record's next value, or for its absence. `id` is the end of its key.
   template <typename Record>
   Result<> unload_record(const std::string& id, bool has_next_value);
@@ -232,7 +247,13 @@ class Inventory {
   void index_log(Log& log);
   void set_log_servers(Log& log, std::vector<ServerId> server_ids);
   void index_disk(Disk& disk);
+  void edit_references(LayerId layer_id, const std::function<void(LayerReferences&)>& edit);
+  void notify_layer_changed(LayerId layer_id);
+  void set_disk_parent(Disk& disk, ChainParent parent);
+  void set_layer_parents(Layer& layer, ChainParent parent, ChainParent replaced_parent);
   // These undo insert_record, and queue no write.
+  void remove_layer(LayerId layer_id);
+  void remove_snapshot(const std::string& name);
   void remove_log(LogId log_id);
   void remove_disk(const std::string& name);
   void remove_group(Group& group);
@@ -245,6 +266,9 @@ class Inventory {
   int editor_count_ = 0;
   std::function<void(const Group&)> group_observer_;
   std::set<GroupId> added_and_erased_group_ids_;
+  // Independent of `layers`, because a layer may be loaded before its parent.
+  std::map<LayerId, LayerReferences> layer_references_;
+  std::function<void(LayerId)> layer_observer_;
 };
 
 }  // namespace handoff::controller

@@ -6,7 +6,7 @@
 
 #include "base/common/log.h"
 #include "controller/state/cordons.h"
-#include "controller/state/inventory.h"
+#include "controller/state/layer_chain.h"
 
 namespace handoff::controller {
 
@@ -36,21 +36,30 @@ Result<> Inventory::unload_record(const std::string& id, bool has_next_value) {
     }
   } else if constexpr (std::same_as<Record, stored::Log>) {
     if (const auto log = logs.find(LogId(number)); log != logs.end()) {
-      const auto has_log = [&](const auto& parents, const std::string& name) {
-        const auto parent = parents.find(name);
+      const auto has_log = [&](const auto& parents, const auto& key) {
+        const auto parent = parents.find(key);
         return parent != parents.end() && contains_value(parent->second.record.volume().log_ids(), number);
       };
       const stored::Log& record = log->second.record;
-      if (!has_next_value && (has_log(disks, record.disk()) || has_log(images, record.image()))) {
+      if (!has_next_value && (has_log(disks, record.disk()) || has_log(images, record.image()) ||
+                              has_log(layers, LayerId(record.layer_id())))) {
         return make_error(ErrorCode::kFailedPrecondition, "a log of a volume was erased: log_id={}", id);
       }
       remove_log(log->first);
     }
   } else if constexpr (std::same_as<Record, stored::Image>) {
-    if (const auto image = images.find(id); image != images.end() && image->second.clone_names.empty()) {
+    if (const auto image = images.find(id); image != images.end() && !image->second.is_referenced()) {
       images.erase(id);
     } else if (image != images.end()) {
       return make_error(ErrorCode::kFailedPrecondition, "an image with clones has changed: name={}", id);
+    }
+  } else if constexpr (std::same_as<Record, stored::Layer>) {
+    if (layers.contains(LayerId(number))) {
+      remove_layer(LayerId(number));
+    }
+  } else if constexpr (std::same_as<Record, stored::Snapshot>) {
+    if (snapshots.contains(id)) {
+      remove_snapshot(id);
     }
   } else if constexpr (std::same_as<Record, stored::Disk>) {
     if (disks.contains(id)) {
@@ -98,6 +107,8 @@ std::vector<Inventory::Kind> Inventory::list_kinds() {
           Kind::create_preloaded<stored::StorageServer>(),
           Kind::create_preloaded<stored::Log>(),
           Kind::create_preloaded<stored::Image>(),
+          Kind::create_preloaded<stored::Layer>(),
+          Kind::create_preloaded<stored::Snapshot>(),
           Kind::create_preloaded<stored::Disk>(),
           Kind::create_preloaded<stored::Group>(),
           Kind::create<v1::Migration>(),
@@ -192,6 +203,7 @@ Task<Result<>> Inventory::finish_loading(const RecordMap& records) {
       co_return make_error(ErrorCode::kCorruption, "no record has the group of disk {}", name);
     }
   }
+  CO_RETURN_IF_ERROR(check_chains());
   restore_cordon_owners(*this);
   // No report or lease renewal is accepted during the load, so their timeouts start at its end.
   for (const auto& [name, host] : hosts) {
@@ -282,8 +294,7 @@ Result<> Inventory::insert_record(stored::Image record) {
 Result<> Inventory::insert_record(stored::Disk record) {
   RETURN_IF_ERROR(check_logs_exist(record.volume()));
   if (!record.base_image().empty()) {
-    ASSIGN_OR_RETURN(Image* const image, find_image(record.base_image()));
-    image->clone_names.insert(record.name());
+    RETURN_IF_ERROR(find_image(record.base_image()));
   }
   Disk& disk = disks[record.name()];
   disk.record_ = std::move(record);
@@ -302,8 +313,9 @@ Result<> Inventory::index_resources(Group& group) {
   for (const std::string& disk_name : record.disks()) {
     ASSIGN_OR_RETURN(Disk* const disk, find_disk(disk_name));
     disk->group_id = GroupId(record.id());
-    if (!disk->record.base_image().empty()) {
-      group.demand.image_ids.emplace_back(images.at(disk->record.base_image()).record.volume().id());
+    group.demand.has_layers |= disk->record.parent_layer_id() != 0;
+    if (const std::string& image_name = find_base_image(*this, disk->record); !image_name.empty()) {
+      group.demand.image_ids.emplace_back(images.at(image_name).record.volume().id());
     }
   }
   return {};

@@ -1,6 +1,7 @@
 #include "controller/state/layouts.h"
 
 #include "controller/state/group_record.h"
+#include "controller/state/layer_chain.h"
 #include "protocol/layout_digest.h"
 #include "protocol/membership.h"
 
@@ -18,26 +19,58 @@ stored::Disk describe_initial_disk(stored::Disk disk) {
   disk.clear_initial_size();
   disk.clear_reserved_log_ids();
   disk.clear_is_resizing();
+  disk.clear_next_volume();
   return disk;
 }
 
+bool is_first_log(const stored::Volume& volume, const stored::Log& log) {
+  return !volume.log_ids().empty() && volume.log_ids(0) == log.id();
+}
+
+void add_parent_to_label(const Inventory& inventory, const ChainParent& parent, stored::LogLabel& label) {
+  if (!parent.image_name.empty()) {
+    const stored::Volume& base = inventory.images.at(parent.image_name).record.volume();
+    label.add_volume_ids(base.id());
+    *label.mutable_base_sealed_positions() = base.sealed_positions();
+  }
+  label.set_chain_version(inventory.cluster.last_chain_version());
+}
+
+// Appends `parent` and everything below it.
+void add_chain(const Inventory& inventory, ChainParent parent, wire::DiskLayout& layout) {
+  for (const Layer* layer : list_chain(inventory, parent.layer_id)) {
+    wire::VolumeLayout& volume = *layout.add_layers() =
+        build_volume_layout(inventory, layer->record.volume());
+    volume.set_is_sealing(layer->record.is_sealing());
+    volume.set_is_resized(layer->record.is_resized());
+    layout.set_chain_version(std::max(layout.chain_version(), layer->record.chain_version()));
+    parent = get_chain_parent(layer->record);
+  }
+  if (!parent.image_name.empty()) {
+    *layout.mutable_base() =
+        build_volume_layout(inventory, inventory.images.at(parent.image_name).record.volume());
+  }
+}
+
 stored::LogLabel build_log_label(const Inventory& inventory, const stored::Log& log) {
-  const auto is_first_log = [&](const auto& entry) {
-    return entry->second.record.volume().log_ids(0) == log.id();
-  };
   stored::LogLabel label;
   if (const auto image = inventory.images.find(log.image());
-      image != inventory.images.end() && is_first_log(image)) {
+      image != inventory.images.end() && is_first_log(image->second.record.volume(), log)) {
     *label.mutable_image() = image->second.record;
     label.mutable_image()->clear_data_bytes();
   } else if (const auto disk = inventory.disks.find(log.disk());
-             disk != inventory.disks.end() && is_first_log(disk)) {
+             disk != inventory.disks.end() && is_first_log(disk->second.record.volume(), log)) {
     *label.mutable_disk() = describe_initial_disk(disk->second.record);
-    if (!label.disk().base_image().empty()) {
-      const stored::Volume& base = inventory.images.at(label.disk().base_image()).record.volume();
-      label.add_volume_ids(base.id());
-      *label.mutable_base_sealed_positions() = base.sealed_positions();
-    }
+    add_parent_to_label(inventory, get_chain_parent(label.disk()), label);
+  } else if (disk != inventory.disks.end() && is_first_log(disk->second.record.next_volume(), log)) {
+    stored::Disk next = disk->second.record;
+    replace_volume(next, next.next_volume(), LayerId(next.volume().id()));
+    *label.mutable_disk() = describe_initial_disk(std::move(next));
+    add_parent_to_label(inventory, get_chain_parent(label.disk()), label);
+  } else if (const auto layer = inventory.layers.find(LayerId(log.layer_id()));
+             layer != inventory.layers.end() && is_first_log(layer->second.record.volume(), log)) {
+    *label.mutable_layer() = layer->second.record;
+    add_parent_to_label(inventory, get_chain_parent(label.layer()), label);
   } else if (const auto group = inventory.groups.find(GroupId(log.group_id()));
              group != inventory.groups.end()) {
     const stored::Group& record = group->second->record;
@@ -52,7 +85,7 @@ stored::LogLabel build_log_label(const Inventory& inventory, const stored::Log& 
     }
     for (const std::string& disk_name : record.disks()) {
       label.mutable_group()->add_disks(disk_name);
-      label.add_volume_ids(inventory.disks.at(disk_name).record.volume().id());
+      label.add_volume_ids(get_disk_id(inventory.disks.at(disk_name).record));
     }
   }
   return label;
@@ -121,29 +154,47 @@ wire::DiskLayout build_disk_layout(const Inventory& inventory, const stored::Dis
   layout.set_name(disk.name());
   *layout.mutable_overlay() = build_volume_layout(inventory, disk.volume());
   layout.mutable_overlay()->set_is_resized(disk.initial_size() != 0);
-  if (!disk.base_image().empty()) {
-    *layout.mutable_base() =
-        build_volume_layout(inventory, inventory.images.at(disk.base_image()).record.volume());
-  }
+  layout.set_disk_id(disk.initial_volume_id());
+  add_chain(inventory, get_chain_parent(disk), layout);
+  return layout;
+}
+
+wire::DiskLayout build_layer_layout(const Inventory& inventory, const Layer& layer) {
+  wire::DiskLayout layout;
+  layout.set_name(layer.record.disk());
+  *layout.mutable_overlay() = build_volume_layout(inventory, layer.record.volume());
+  add_chain(inventory, get_chain_parent(layer.record), layout);
   return layout;
 }
 
 std::vector<LogId> list_data_log_ids(const Inventory& inventory, const stored::Group& group) {
   std::vector<LogId> log_ids;
   for (const std::string& disk_name : group.disks()) {
-    const auto disk_log_ids = decode_ids<LogId>(inventory.disks.at(disk_name).record.volume().log_ids());
-    log_ids.insert(log_ids.end(), disk_log_ids.begin(), disk_log_ids.end());
+    const stored::Disk& disk = inventory.disks.at(disk_name).record;
+    std::ranges::copy(decode_ids<LogId>(disk.volume().log_ids()), std::back_inserter(log_ids));
+    if (const Layer* layer = find_sealing_layer(inventory, disk)) {
+      std::ranges::copy(decode_ids<LogId>(layer->record.volume().log_ids()), std::back_inserter(log_ids));
+    }
   }
   return log_ids;
 }
 
 std::optional<wire::Position> find_known_end(const Inventory& inventory, const stored::Log& log) {
-  if (const auto image = inventory.images.find(log.image()); image != inventory.images.end()) {
-    const stored::Volume& volume = image->second.record.volume();
+  const auto find_sealed_position = [&](const stored::Volume& volume) {
     const int index = find_log_index(volume, LogId(log.id()));
     return index < volume.sealed_positions_size()
                ? std::optional(wire::decode_position(volume.sealed_positions(index)))
                : std::nullopt;
+  };
+  if (const auto image = inventory.images.find(log.image()); image != inventory.images.end()) {
+    return find_sealed_position(image->second.record.volume());
+  }
+  if (const auto layer = inventory.layers.find(LayerId(log.layer_id()));
+      layer != inventory.layers.end() && !layer->second.record.is_sealing()) {
+    // A merge appends to it, also one that a recovery of the catalog has lost.
+    const stored::Layer& record = layer->second.record;
+    return record.writer_log_id() == 0 && !record.needs_confirmation() ? find_sealed_position(record.volume())
+                                                                       : std::nullopt;
   }
   return log.has_known_end() ? std::optional(wire::decode_position(log.known_end())) : std::nullopt;
 }
@@ -208,9 +259,9 @@ uint64_t compute_layout_digest(const Inventory& inventory, const stored::Group& 
   }
   for (const std::string& disk_name : group.disks()) {
     const stored::Disk& disk = inventory.disks.at(disk_name).record;
-    std::ranges::for_each(disk.volume().log_ids(), add_log);
-    if (!disk.base_image().empty()) {
-      std::ranges::for_each(inventory.images.at(disk.base_image()).record.volume().log_ids(), add_log);
+    std::ranges::for_each(list_chain_log_ids(inventory, disk), add_log);
+    if (const std::string& image_name = find_base_image(inventory, disk); !image_name.empty()) {
+      std::ranges::for_each(inventory.images.at(image_name).record.volume().log_ids(), add_log);
     }
   }
   return digest;

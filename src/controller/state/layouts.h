@@ -16,6 +16,8 @@ void record_disk_size(stored::Disk& disk, uint64_t size, std::span<const LogId> 
 wire::LogLayout build_log_layout(const Inventory& inventory, LogId log_id);
 wire::VolumeLayout build_volume_layout(const Inventory& inventory, const stored::Volume& volume);
 wire::DiskLayout build_disk_layout(const Inventory& inventory, const stored::Disk& disk);
+// The layout of a sealed layer as `overlay`, above its ancestors.
+wire::DiskLayout build_layer_layout(const Inventory& inventory, const Layer& layer);
 // For the procedures of replication/repair/repair.h that can create a replica.
 wire::LogLayout build_labeled_log_layout(const Inventory& inventory, LogId log_id);
 
@@ -24,6 +26,7 @@ wire::GroupLayout build_group_layout(const Inventory& inventory, const stored::G
 // Returns the GroupStatus.layout_digest of a host that has the group's current layout.
 uint64_t compute_layout_digest(const Inventory& inventory, const stored::Group& group);
 bool has_ownership_log(const Inventory& inventory, const stored::Group& group);
+// Those that an acquisition of the group leads, without the ownership log.
 std::vector<LogId> list_data_log_ids(const Inventory& inventory, const stored::Group& group);
 // Returns the last record of a log to which no owner may append.
 std::optional<wire::Position> find_known_end(const Inventory& inventory, const stored::Log& log);

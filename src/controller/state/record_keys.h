@@ -23,6 +23,10 @@ inline constexpr std::string_view kRecordKind<stored::Log> = "logs";
 template <>
 inline constexpr std::string_view kRecordKind<stored::Image> = "images";
 template <>
+inline constexpr std::string_view kRecordKind<stored::Layer> = "layers";
+template <>
+inline constexpr std::string_view kRecordKind<stored::Snapshot> = "snapshots";
+template <>
 inline constexpr std::string_view kRecordKind<stored::Disk> = "disks";
 template <>
 inline constexpr std::string_view kRecordKind<stored::Group> = "groups";
