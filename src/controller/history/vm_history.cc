@@ -25,8 +25,6 @@ std::string_view describe_cause(wire::IoWaitCause cause) {
       return "the pause of a migration or of a change of disks";
     case wire::IO_WAIT_CAUSE_HOST_RESTART:
       return "a restart of handoff-host";
-    case wire::IO_WAIT_CAUSE_DISK_LIMIT:
-      return "the limit of its disk";
     case wire::IO_WAIT_CAUSE_HOST_STALL:
       return "handoff-host, which was stopped or had no CPU time";
     default:
