@@ -113,7 +113,7 @@ inline constexpr Method<v1::SetVmAntiAffinityRequest, v1::Vm> kSetVmAntiAffinity
 inline constexpr Method<v1::SetVmRestartPriorityRequest, v1::Vm> kSetVmRestartPriority{
     {"SetVmRestartPriority", Retry::kIdempotentChange}};
 inline constexpr Method<v1::StartVmRequest, v1::Vm> kStartVm{{"StartVm", Retry::kNever, 5min}};
-inline constexpr Method<v1::NameRequest, v1::Vm> kStopVm{{"StopVm", Retry::kIdempotentChange, 1h}};
+inline constexpr Method<v1::StopVmRequest, v1::Vm> kStopVm{{"StopVm", Retry::kIdempotentChange, 1h}};
 inline constexpr Method<v1::NameRequest, v1::Vm> kShutDownVm{{"ShutDownVm", Retry::kIdempotentChange}};
 inline constexpr Method<wire::Empty, wire::Empty> kMarkRunningVms{
     {"MarkRunningVms", Retry::kIdempotentChange, 5min}};

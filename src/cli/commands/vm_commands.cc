@@ -54,6 +54,13 @@ Result<Output> adopt_vm(Invocation& invocation) {
   v1::AdoptVmRequest request;
   request.set_name(invocation.get_string("NAME"));
   request.set_host(invocation.get_string("--host"));
+  if (invocation.has_argument("--external")) {
+    wire::ExternalManagement& management = *request.mutable_external_management();
+    management.set_pause_deadline_ns(invocation.get_duration("--pause-deadline").value_or(0s).count());
+    management.set_converge_timeout_ns(invocation.get_duration("--converge-timeout").value_or(0s).count());
+  } else if (invocation.has_argument("--pause-deadline") || invocation.has_argument("--converge-timeout")) {
+    return invocation.make_usage_error("--pause-deadline and --converge-timeout require --external");
+  }
   ASSIGN_OR_RETURN(const v1::Vm vm, invocation.call(client::kAdoptVm, request));
   return Output(vm);
 }
@@ -68,6 +75,7 @@ v1::VmDiskRequest make_disk_request(const Invocation& invocation) {
   v1::VmDiskRequest request;
   request.set_name(invocation.get_string("NAME"));
   request.set_disk(invocation.get_string("DISK"));
+  request.set_expected_host(invocation.get_string("--expected-host"));
   return request;
 }
 
@@ -88,6 +96,14 @@ Result<Output> start_vm(Invocation& invocation) {
   request.set_name(invocation.get_string("NAME"));
   request.set_host(invocation.get_string("--host"));
   ASSIGN_OR_RETURN(const v1::Vm vm, invocation.call(client::kStartVm, request));
+  return Output(vm);
+}
+
+Result<Output> stop_vm(Invocation& invocation) {
+  v1::StopVmRequest request;
+  request.set_name(invocation.get_string("NAME"));
+  request.set_expected_host(invocation.get_string("--expected-host"));
+  ASSIGN_OR_RETURN(const v1::Vm vm, invocation.call(client::kStopVm, request));
   return Output(vm);
 }
 
@@ -239,6 +255,7 @@ Result<Output> delete_vm(Invocation& invocation, const std::string& noun) {
   v1::DeleteVmRequest request;
   request.set_name(invocation.get_string("NAME"));
   request.set_discard_unflushed(invocation.has_argument("--discard-unflushed"));
+  request.set_expected_host(invocation.get_string("--expected-host"));
   RETURN_IF_ERROR(invocation.call(client::kDeleteVm, request));
   return make_deletion_output(noun);
 }
@@ -249,6 +266,8 @@ CommandGroup make_vm_commands() {
   const ObjectKind vm{"VM", "web"};
   const Parameter name = make_name_parameter(vm.noun);
   const Parameter disk{"DISK", kNameType, "Name of the disk", Arity::kRequired};
+  const Parameter expected_host{"--expected-host", kNameType,
+                                "Fail unless the VM is on this host, or has stopped there"};
   const Columns columns{{"NAME", "name"},
                         {"STATE", "state"},
                         {"HOST", "host"},
@@ -265,10 +284,17 @@ CommandGroup make_vm_commands() {
           make_create_command(),
           {.verb = "adopt",
            .help = "Manage an existing libvirt domain; a running one keeps running",
-           .parameters = {make_name_parameter("domain"),
-                          {"--host", kNameType, "Host whose libvirt has the domain", Arity::kRequired}},
-           .examples = {"web --host host-0"},
-           .run = adopt_vm},
+           .parameters =
+               {make_name_parameter("domain"),
+                {"--host", kNameType, "Host whose libvirt has the domain", Arity::kRequired},
+                {"--external", kFlagType,
+                 "A cloud manager starts, places and migrates it through libvirt; handoff only fences it"},
+                {"--pause-deadline", kDurationType, "For its migrations by libvirt (default: 250ms)"},
+                {"--converge-timeout", kDurationType, "For its migrations by libvirt (default: 10m)"}},
+           .examples = {"web --host host-0", "web --host host-1 --external"},
+           .run = adopt_vm,
+           .notes =
+               "Repeat it with --external after each new definition, and to evacuate a host that is down."},
           {.verb = "release",
            .help = "Stop managing an adopted domain without disks; it keeps running",
            .parameters = {name},
@@ -279,14 +305,15 @@ CommandGroup make_vm_commands() {
            .parameters = {name,
                           disk,
                           {"--target", kNameType,
-                           "Hot-plug it as this device, such as vdb, or insert it into this CD-ROM drive"}},
+                           "Hot-plug it as this device, such as vdb, or insert it into this CD-ROM drive"},
+                          expected_host},
            .examples = {"web data --target vdb", "web web-root"},
            .run = attach_vm_disk,
            .notes =
                "Without --target, pass the element to 'virsh blockcopy --xml' or 'virsh attach-device'."},
           {.verb = "detach-disk",
            .help = "Unplug a disk from an adopted domain, and release it",
-           .parameters = {name, disk},
+           .parameters = {name, disk, expected_host},
            .examples = {"web data"},
            .run = detach_vm_disk},
           {.verb = "migrate",
@@ -326,7 +353,11 @@ CommandGroup make_vm_commands() {
            .notes = "No running VM is stopped or moved for one of a higher priority."},
           vm.make_command("shutdown", "Press a QEMU VM's power button, without waiting for the guest",
                           client::kShutDownVm),
-          vm.make_command("stop", "Power a VM off, then flush and release its disks", client::kStopVm),
+          {.verb = "stop",
+           .help = "Power a VM off, then flush and release its disks",
+           .parameters = {name, expected_host},
+           .examples = {vm.example_key},
+           .run = stop_vm},
           {.verb = "console",
            .help = "Print a VM's console output",
            .parameters = {name, {"--follow", kFlagType, "Keep printing until Ctrl-C"}},
@@ -345,7 +376,7 @@ CommandGroup make_vm_commands() {
           vm.make_command("show", "Show a VM", client::kGetVm),
           {.verb = "delete",
            .help = "Stop and delete a VM; its disks remain",
-           .parameters = {make_name_parameter(vm.noun), make_discard_parameter()},
+           .parameters = {name, make_discard_parameter(), expected_host},
            .examples = {vm.example_key},
            .run = [noun = vm.noun](Invocation& invocation) { return delete_vm(invocation, noun); }},
       }};

@@ -151,7 +151,8 @@ Task<Result<v1::Vm>> start_vm(LeadershipTerm& term, const v1::StartVmRequest& re
   co_return owner_status ? describe_vm(term, *group) : check_start_has_ended(term, attempt);
 }
 
-Task<Result<v1::Vm>> stop_vm(LeadershipTerm& term, const v1::NameRequest& request, CommandAttempt& attempt) {
+Task<Result<v1::Vm>> stop_vm(LeadershipTerm& term, const v1::StopVmRequest& request,
+                             CommandAttempt& attempt) {
   CO_ASSIGN_OR_RETURN(const GroupLock group,
                       co_await lock_for_command(term, attempt, term.inventory.find_vm(request.name())));
   CO_RETURN_IF_ERROR(co_await stop_locked_vm(term, *group, attempt, kOwnershipScope));

@@ -9,6 +9,7 @@
 
 #include "base/common/clock.h"
 #include "base/common/identifiers.h"
+#include "base/common/names.h"
 #include "base/common/result.h"
 #include "base/io/network.h"
 #include "base/io/sync.h"
@@ -29,19 +30,35 @@ struct DiskAttachment {
   std::string export_name;
 };
 
-// The steps, in order, in which libvirt starts the incoming VM of an external migration.
+// The exports that the definition of an externally managed domain names, whichever disks it has.
+struct ExportBinding {
+  std::string socket_path;
+  AttachmentId attachment_id;
+};
+
+// disk_index is 0 for all disks of an adopted domain.
+inline std::string format_export_name(const std::string& disk_name, size_t disk_index,
+                                      AttachmentId attachment_id) {
+  return fmt::format("{}.{}.{:016x}", disk_name.substr(0, kMaxNameLength), disk_index, attachment_id);
+}
+
+// The steps, in order, in which libvirt starts an externally managed VM, or the incoming VM of an external
+// migration.
 struct ExternalStart {
   // Set by libvirt's hook, before the driver is called or later.
   Future<std::string> offered_definition;
   // Set by the driver: the definition with this host's disks.
   Future<std::string> accepted_definition;
-  // Set by the hook, which then keeps libvirt waiting until create_incoming_vm has returned.
+  // Set by the hook, which then keeps libvirt waiting until the driver's call has returned. True if libvirt
+  // will not resume the guest of an external migration.
   Future<bool> process_started;
+  // Set by the hook if libvirt gives a boot up.
+  Future<bool> abandoned;
   // After that call, disk requests wait for the commit. A hypervisor issues the first when it is told to
   // resume, if a disk has an image format whose metadata it must read again.
   Future<bool> disk_request_held;
 
-  // Returns once libvirt has started the process of `definition`.
+  // Returns process_started once libvirt has started the process of `definition`.
   Task<bool> start_process(std::string definition) const {
     accepted_definition.set_value(std::move(definition));
     return process_started.wait();
@@ -68,10 +85,12 @@ struct VmConfig {
   std::function<void(const std::string& export_name)> refuse_connections;
   // While true, no other host boots the VM, even if the controller has not heard of the cause.
   std::function<void(bool)> set_pinned;
-  // For create_incoming_vm.
+  // Present if libvirt starts the process.
   std::optional<ExternalStart> external_start;
   // Like interrupt_requests, for a hypervisor that would report a failed read to the guest. Reads continue.
   std::function<void()> interrupt_writes;
+  // Of `disks`.
+  ExportBinding export_binding;
 };
 
 // The disk requests that a guest has submitted and that have not completed.
@@ -195,6 +214,9 @@ class VirtualMachine {
   // The hypervisor is about to give the guest an image outside handoff. Sets the pin, and keeps it until the
   // result of that change is known.
   virtual void pin_until_change_ends() {}
+  // libvirt is starting the domain again, and answers no call meanwhile. If the process has ended,
+  // wait_for_exit no longer waits for the cause.
+  virtual void handle_next_start() {}
   // Precedes a destruction whose cause is not a failure.
   virtual void set_end_cause(EndCause /*cause*/) {}
   // The next two precede detach, while the disks are still served. The first may wait for any time while the
@@ -236,6 +258,9 @@ class Hypervisor {
   virtual Task<Result<std::unique_ptr<VirtualMachine>>> adopt_vm(VmConfig config,
                                                                  std::string detached_state) = 0;
   virtual Task<Result<wire::InspectDomainResponse>> inspect_domain(wire::InspectDomainRequest /*request*/) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "the driver has no libvirt domains");
+  }
+  virtual Task<Result<>> bind_domain(wire::BindDomainRequest /*request*/, ExportBinding /*binding*/) {
     co_return make_error(ErrorCode::kFailedPrecondition, "the driver has no libvirt domains");
   }
 };

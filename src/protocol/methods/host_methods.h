@@ -40,6 +40,7 @@ inline constexpr rpc::Method<InspectDomainRequest, InspectDomainResponse> kInspe
     261, "InspectDomain", {Role::kController}};
 inline constexpr rpc::Method<ChangeDomainRequest, ChangeDomainResponse> kChangeDomain{
     262, "ChangeDomain", {Role::kController}};
+inline constexpr rpc::Method<BindDomainRequest, Empty> kBindDomain{263, "BindDomain", {Role::kController}};
 inline constexpr rpc::Method<ResizeDiskRequest, Empty> kResizeDisk{275, "ResizeDisk", {Role::kController}};
 inline constexpr rpc::Method<SealDisksRequest, SealDisksResponse> kSealDisks{
     285, "SealDisks", {Role::kController}};

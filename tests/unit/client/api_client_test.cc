@@ -81,7 +81,7 @@ class MockController : public v1::Controller::Service {
   }
 
   // If there is a successor, it becomes the leader, and this controller answers nothing more.
-  Status StopVm(ServerContext* context, const v1::NameRequest*, v1::Vm*) override {
+  Status StopVm(ServerContext* context, const v1::StopVmRequest*, v1::Vm*) override {
     if (successor != nullptr) {
       is_frozen_ = true;
       successor.load()->is_leader = true;

@@ -163,8 +163,9 @@ Result<> stop_vms(RunContext& context) {
   context.report_progress("stopping {} VMs", context.plan.vms.size());
   RETURN_IF_ERROR(run_concurrently(context.plan.vms.size(), kApiThreadCount, [&](size_t index) {
     const std::string& name = context.plan.vms[index].name;
-    return add_error_context(context.call_api(client::kStopVm, client::make_name_request(name)),
-                             "stop vm " + name);
+    v1::StopVmRequest request;
+    request.set_name(name);
+    return add_error_context(context.call_api(client::kStopVm, request), "stop vm " + name);
   }));
   if (context.testbed.is_exclusive()) {
     RETURN_IF_ERROR(run_concurrently(context.host_names.size(), kApiThreadCount, [&](size_t index) {
