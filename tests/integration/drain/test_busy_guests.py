@@ -9,12 +9,13 @@ from harness.programs import get_program_path, run_program
 LINK_MIB = 40
 
 
-def simulate_drain(directory, vms, *options, source_count=1, destination_count=2, fleet="", move=""):
+def simulate_drain(directory, vms, *options, source_count=1, destination_count=2, fleet="", move="",
+                   timeout="60s"):
     """Each of `vms` is the inside of a TOML table, and `move` has more keys of the drain."""
     path = directory / "scenario.toml"
     path.write_text(f"""
         run = {{ warmup = "2s", cooldown = "100ms" }}
-        move = [{{ drain = "0-{source_count - 1}", timeout = "150s"{move and ", "}{move} }}]
+        move = [{{ drain = "0-{source_count - 1}", timeout = "{timeout}"{move and ", "}{move} }}]
         vm = [{", ".join(f'{{ working_set = "1MiB", {vm} }}' for vm in vms)}]
         [fleet]
         hosts = {source_count + destination_count}
@@ -80,7 +81,8 @@ def test_a_fast_writer_is_not_throttled_while_it_waits_for_the_link(tmp_path):
 @pytest.mark.default_thresholds
 def test_busy_guests_under_bandwidth_limits_share_their_destination(tmp_path):
     result = simulate_drain(tmp_path, [describe_guest("busy", 96, 0.14, count=3, hosts="0-2")],
-                            source_count=3, destination_count=1, move='max_bandwidth = "8MiB/s"')
+                            source_count=3, destination_count=1, move='max_bandwidth = "8MiB/s"',
+                            timeout="150s")
     assert result["vms_left_behind"] == 0
     # One copy after the other would take 3 times the floor.
     assert result["drain_seconds"] < 2.5 * result["drain_floor_seconds"]
