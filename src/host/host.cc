@@ -8,6 +8,7 @@
 #include "host/requests/control_requests.h"
 #include "host/requests/drain_requests.h"
 #include "host/requests/handoff_requests.h"
+#include "host/requests/traffic_requests.h"
 #include "protocol/limits.h"
 #include "protocol/methods/host_methods.h"
 #include "protocol/run_lease.h"
@@ -323,6 +324,7 @@ Task<Result<std::unique_ptr<HostShard>>> Host::create_shard(size_t shard_index, 
   shard->storage_pool.add_witnesses(directory_.list_witnesses());
   register_control_requests(shard->rpc_server, runtime);
   register_drain_requests(shard->rpc_server, runtime, shards_);
+  register_traffic_requests(shard->rpc_server, runtime, shards_);
   register_handoff_requests(shard->rpc_server, shard->groups, is_local_group);
   CO_ASSIGN_OR_RETURN(auto listener, runtime.get_network().listen_for_peers(options_.listen_address));
   const std::string bound_address = listener->get_address();

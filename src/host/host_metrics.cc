@@ -36,6 +36,7 @@ MetricsSnapshot collect_shard_metrics(HostShard& shard) {
   add_gauge("groups", "VMs and standalone disks, incoming ones included.", status.groups_size());
   add_gauge("active_migrations", "Outgoing migrations in progress.", status.migrations_size());
   shard.groups.get_history().add_metrics(snapshot);
+  shard.groups.get_environment().traffic_meter->add_metrics(snapshot);
   return snapshot;
 }
 

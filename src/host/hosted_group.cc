@@ -66,6 +66,7 @@ void HostedGroup::open_suspended(SuspendedGroup suspended) {
     restoration_ =
         make_error(restored.error().code, "the cache has not kept the disks: {}", restored.error().message);
   }
+  attachment_.clear_burst_credit();
   if (suspended.is_closing()) {
     life_cycle_.request_end(EndRequest::kClose);
   }
@@ -81,7 +82,7 @@ void HostedGroup::resume_suspended() {
 
 void HostedGroup::receive_handoff(wire::PrepareRequest request) {
   attachment_.get_access().set_mode(AccessMode::kIncoming);
-  attachment_.get_ownership().update_layout(request.layout());
+  attachment_.update_layout(request.layout());
   life_cycle_.enter_state(
       Receiving{.migration = std::make_unique<migration::IncomingMigration>(
                     runtime_, attachment_, std::move(request), [this] { update_record(); }),
@@ -97,7 +98,7 @@ Result<> HostedGroup::start_handoff(wire::StartMigrationRequest request) {
   if (holds_.has_hold(HoldReason::kClose)) {
     closing_.revoke_preparation();
   }
-  attachment_.get_ownership().update_layout(request.layout());
+  attachment_.update_layout(request.layout());
   life_cycle_.enter_state(
       Sending{.migration = std::make_unique<migration::OutgoingMigration>(
                   runtime_, attachment_, std::move(request),
@@ -394,7 +395,11 @@ Task<> HostedGroup::run_open(Task<Result<>> open) {
 Task<> HostedGroup::run_incoming() {
   ownership_watch_.spawn(watch_ownership());
   const MigrationId migration_id{get_incoming()->get_id().migration_id()};
+  // The pause lasts until the guest's first requests have completed.
+  auto limit_suspension = attachment_.get_access().suspend_rate_limits();
   const Result<> result = co_await get_incoming()->run();
+  limit_suspension.reset();
+  attachment_.clear_burst_credit();
   log_info("incoming migration ended: migration_id={} group_id={} epoch={} error={:?}", migration_id,
            group_id_, get_epoch(), result ? "" : result.error().message);
   if (result) {

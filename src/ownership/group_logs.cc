@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "ownership/ownership_group.h"
+#include "protocol/disk_limits.h"
 #include "protocol/layout_digest.h"
 
 namespace handoff::ownership {
@@ -48,6 +49,7 @@ wire::GroupLayout GroupLogs::get_layout() const {
 
 void GroupLogs::update_layout(const wire::GroupLayout& layout) {
   ownership_log_.get_replicas().update_layout(layout.ownership_log());
+  wire::adopt_newer_limits(layout_, layout);
   for (int index = 0; index < layout_.disks_size(); ++index) {
     const auto disk = std::find_if(layout.disks().begin(), layout.disks().end(), [&](const auto& candidate) {
       return candidate.overlay().volume_id() == layout_.disks(index).overlay().volume_id();
@@ -63,7 +65,7 @@ void GroupLogs::update_layout(const wire::GroupLayout& layout) {
 }
 
 uint64_t GroupLogs::compute_layout_digest() const {
-  uint64_t digest = 0;
+  uint64_t digest = wire::sum_limit_versions(layout_);
   for (ReplicatedLog* log : list_used_logs()) {
     const replication::ReplicaSet& replicas = log->get_replicas();
     wire::LogLayoutVersion version{replicas.get_log_id(), replicas.get_membership().number()};

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/common/names.h"
+#include "protocol/disk_limits.h"
 #include "protocol/extents.h"
 #include "protocol/limits.h"
 
@@ -97,6 +98,9 @@ Result<> validate_layout(const GroupLayout& layout) {
     if (layout.has_hot_plug() && !names.insert(disk.name().substr(0, kMaxNameLength)).second) {
       return make_error(ErrorCode::kInvalidArgument, "two disks of a group are named {}",
                         quote_text(disk.name()));
+    }
+    if (disk.has_limits()) {
+      RETURN_IF_ERROR(validate_disk_limits(disk.limits().limits()));
     }
     RETURN_IF_ERROR(validate_volume(disk.overlay()));
     if (disk.has_base()) {

@@ -2,6 +2,7 @@
 #include "base/common/units.h"
 #include "base/config/range.h"
 #include "cli/commands/command_groups.h"
+#include "cli/commands/disk_traffic_commands.h"
 #include "cli/commands/file_transfer.h"
 #include "cli/commands/migration_control.h"
 
@@ -93,6 +94,8 @@ CommandGroup make_disk_commands() {
            .examples = {"data --size 200G"},
            .run = resize_disk,
            .notes = "A QEMU guest is notified. Other NBD clients see the new size on their next connection."},
+          make_disk_limit_command(),
+          make_disk_top_command(),
           {.verb = "attach",
            .help = "Acquire a disk on a host and export it over NBD",
            .parameters = {name,

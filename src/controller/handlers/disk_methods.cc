@@ -19,6 +19,8 @@ v1::Attachment describe_export(const stored::Export& entry, int disk_index, Epoc
   return attachment;
 }
 
+}  // namespace
+
 v1::Disk describe_disk(const Inventory& inventory, const Disk& disk) {
   const stored::Group& group = inventory.groups.at(disk.group_id)->record;
   v1::Disk description;
@@ -29,6 +31,9 @@ v1::Disk describe_disk(const Inventory& inventory, const Disk& disk) {
   description.set_vm(group.vm().name());
   description.set_create_time_ns(disk.record.create_time_ns());
   description.set_needs_confirmation(group.needs_confirmation());
+  if (disk.record.limits().limits().ByteSizeLong() > 0) {
+    *description.mutable_limits() = disk.record.limits().limits();
+  }
   const int disk_index =
       std::find(group.disks().begin(), group.disks().end(), disk.record.name()) - group.disks().begin();
   if (group.has_owner() || group.is_abandoned()) {
@@ -40,6 +45,8 @@ v1::Disk describe_disk(const Inventory& inventory, const Disk& disk) {
   }
   return description;
 }
+
+namespace {
 
 Result<> validate_disk_size(uint64_t size) {
   if (size == 0 || size % kSectorSize != 0 || size > kMaxDiskSize) {

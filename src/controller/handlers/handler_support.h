@@ -54,6 +54,7 @@ Result<> check_host_filter(const LeadershipTerm& term, const auto& request) {
   return {};
 }
 
+v1::Disk describe_disk(const Inventory& inventory, const Disk& disk);
 std::string describe_log(const Inventory& inventory, const stored::Log& log);
 
 // Erases the records of a standalone disk, and starts to delete its logs.

@@ -19,6 +19,7 @@ stored::Disk describe_initial_disk(stored::Disk disk) {
   disk.clear_initial_size();
   disk.clear_reserved_log_ids();
   disk.clear_is_resizing();
+  disk.clear_limits();
   disk.clear_next_volume();
   return disk;
 }
@@ -155,6 +156,9 @@ wire::DiskLayout build_disk_layout(const Inventory& inventory, const stored::Dis
   *layout.mutable_overlay() = build_volume_layout(inventory, disk.volume());
   layout.mutable_overlay()->set_is_resized(disk.initial_size() != 0);
   layout.set_disk_id(disk.initial_volume_id());
+  if (disk.has_limits()) {
+    *layout.mutable_limits() = disk.limits();
+  }
   add_chain(inventory, get_chain_parent(disk), layout);
   return layout;
 }
@@ -259,6 +263,7 @@ uint64_t compute_layout_digest(const Inventory& inventory, const stored::Group& 
   }
   for (const std::string& disk_name : group.disks()) {
     const stored::Disk& disk = inventory.disks.at(disk_name).record;
+    digest += disk.limits().version();
     std::ranges::for_each(list_chain_log_ids(inventory, disk), add_log);
     if (const std::string& image_name = find_base_image(inventory, disk); !image_name.empty()) {
       std::ranges::for_each(inventory.images.at(image_name).record.volume().log_ids(), add_log);

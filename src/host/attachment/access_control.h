@@ -58,6 +58,26 @@ class AccessControl {
     size_limits_ = {};
     ++mode_change_count_;
     mode_changed_.notify_all();
+    release_limited_replies();
+  }
+
+  // The disks' rate limits delay no reply while the result exists, or while requests are held.
+  [[nodiscard]] std::shared_ptr<const void> suspend_rate_limits() {
+    release_limited_replies();
+    return limit_suspension_;
+  }
+  bool are_rate_limits_suspended() const {
+    return mode_ == AccessMode::kHeld || limit_suspension_.use_count() > 1;
+  }
+  void release_limited_replies() { limited_replies_released_.notify_all(); }
+  // Delays the reply to a request that has succeeded. Like any other, it then needs a valid lease.
+  Task<Result<>> delay_reply(size_t disk_index, RequestType type, TimePoint reply_time) {
+    co_await limited_replies_released_.wait_until(reply_time);
+    if (mode_ != AccessMode::kOwner || disks_->get_ownership().can_serve()) {
+      co_return {};
+    }
+    RequestTimer::Request request(request_timer_, disk_index, type);
+    co_return co_await wait_for_lease(request);
   }
 
   // Until the next change of the mode, larger reads and writes must not run.
@@ -226,6 +246,9 @@ class AccessControl {
   StallHistory read_history_;
   RequestTimer request_timer_;
   Condition mode_changed_;
+  // Each suspension is a copy.
+  const std::shared_ptr<const void> limit_suspension_ = std::make_shared<bool>();
+  Condition limited_replies_released_;
   Future<bool> first_request_held_;
   Condition requests_ended_;
 };

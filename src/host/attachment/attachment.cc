@@ -47,9 +47,14 @@ void Attachment::update_exports() {
       node.mapped().for_other_clients->set_disk_index(disk_index);
       devices_.insert(std::move(node));
     } else {
-      devices_[name] = {
-          .for_hypervisor = std::make_shared<ExportedDisk>(access_, disk_index, ClientKind::kHypervisor),
-          .for_other_clients = std::make_shared<ExportedDisk>(access_, disk_index, ClientKind::kOther)};
+      const auto account =
+          std::make_shared<DiskAccount>(*environment_.traffic_meter, GroupId(layout.group_id()),
+                                        get_disk_name(disk_index).substr(0, kMaxNameLength));
+      devices_[name] = {.account = account,
+                        .for_hypervisor = std::make_shared<ExportedDisk>(access_, disk_index,
+                                                                         ClientKind::kHypervisor, account),
+                        .for_other_clients =
+                            std::make_shared<ExportedDisk>(access_, disk_index, ClientKind::kOther, account)};
       const Result<> added =
           environment_.nbd_server.add_export(name, devices_[name].for_other_clients, is_exclusive);
       HANDOFF_CHECK(added, "{}", added.error().message);
@@ -57,6 +62,29 @@ void Attachment::update_exports() {
   }
   for (const auto& [name, device] : removed_devices) {
     environment_.nbd_server.remove_export(name);
+  }
+  apply_rate_limits(layout);
+}
+
+// Precondition: `layout` has the disks of exports_.
+void Attachment::apply_rate_limits(const wire::GroupLayout& layout) {
+  for (size_t index = 0; const wire::DiskLayout& disk : layout.disks()) {
+    if (devices_.at(exports_[index++].export_name).account->limiter.set_limits(disk.limits())) {
+      access_.release_limited_replies();
+    }
+  }
+}
+
+void Attachment::update_layout(const wire::GroupLayout& layout) {
+  get_ownership().update_layout(layout);
+  if (std::ranges::any_of(layout.disks(), &wire::DiskLayout::has_limits)) {
+    apply_rate_limits(get_ownership().get_layout());
+  }
+}
+
+void Attachment::clear_burst_credit() {
+  for (const auto& [name, devices] : devices_) {
+    devices.account->limiter.clear_burst_credit();
   }
 }
 
@@ -240,6 +268,8 @@ Task<Result<>> Attachment::resize_guest_disk(std::string disk_name) {
   if (disk == exports_.end()) {
     co_return make_error(ErrorCode::kNotFound, "the group has no disk {}", quote_text(disk_name));
   }
+  // The hypervisor stops the guest's requests, and waits for those that are queued.
+  const auto suspension = access_.suspend_rate_limits();
   co_return co_await vm_->resize_disk(*disk);
 }
 

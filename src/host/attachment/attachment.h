@@ -36,6 +36,14 @@ class Attachment {
   std::string get_disk_name(size_t index) const {
     return index < exports_.size() ? exports_[index].disk_name : "";
   }
+  const DiskLimiter& get_limiter(size_t disk_index) const {
+    return devices_.at(exports_[disk_index].export_name).account->limiter;
+  }
+
+  // Adopts the newer memberships, addresses and rate limits of `layout`, which passed wire::validate_layout.
+  void update_layout(const wire::GroupLayout& layout);
+  // See DiskLimiter.
+  void clear_burst_credit();
 
   // Replaces the disks by those that an earlier process has left in the cache region. It must directly follow
   // the construction, and DiskSet::reacquire_after_crash comes next. It fails like claim_recovered_group.
@@ -82,12 +90,14 @@ class Attachment {
 
  private:
   struct ExportDevices {
+    std::shared_ptr<DiskAccount> account;
     std::shared_ptr<ExportedDisk> for_hypervisor;
     std::shared_ptr<ExportedDisk> for_other_clients;
   };
 
   std::vector<hypervisor::DiskAttachment> list_exports(const wire::GroupLayout& layout) const;
   void update_exports();
+  void apply_rate_limits(const wire::GroupLayout& layout);
   void register_hypervisor();
   void observe_storage_lease();
   void interrupt_requests();

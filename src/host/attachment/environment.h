@@ -7,6 +7,7 @@
 #include "base/common/bandwidth_limiter.h"
 #include "base/common/compression_budget.h"
 #include "base/io/task_runner.h"
+#include "host/attachment/traffic_meter.h"
 #include "host/cache/cache_shard.h"
 #include "host/hypervisor/hypervisor.h"
 #include "host/nbd/server.h"
@@ -39,6 +40,7 @@ struct Environment {
   std::shared_ptr<CompressionBudget> compression_budget = nullptr;
   // Where other hosts reach this one on the migration network. Empty if it has none.
   std::string migration_address = {};
+  std::shared_ptr<TrafficMeter> traffic_meter = std::make_shared<TrafficMeter>();
 };
 
 }  // namespace handoff::attachment

@@ -46,9 +46,31 @@ std::invoke_result_t<Operation&, CachedDisk&> ExportedDisk::run_limited_request(
   return is_within_limit ? std::move(request) : defer_request(access_, std::move(request));
 }
 
+template <typename RequestTask>
+RequestTask ExportedDisk::account_request(RequestType type, uint64_t data_size, RequestTask request) {
+  const TimePoint start_time = Executor::get_current().get_turn_start_time();
+  auto result = co_await std::move(request);
+  if (!result) {
+    co_return std::move(result);
+  }
+  CompletedRequest completed{.kind = type.kind, .size = data_size, .latency = get_time() - start_time};
+  DiskLimiter& limiter = account_->limiter;
+  if (limiter.has_limits() && type.kind != RequestKind::kFlush && !access_.are_rate_limits_suspended()) {
+    if (const TimePoint reply_time = limiter.charge_request(type.kind, data_size, completed.latency);
+        reply_time > get_time()) {
+      CO_RETURN_IF_ERROR(co_await access_.delay_reply(disk_index_, type, reply_time));
+      completed.limit_delay = get_time() - start_time - completed.latency;
+      completed.latency += completed.limit_delay;
+    }
+  }
+  account_->counters.record_request(completed);
+  co_return std::move(result);
+}
+
 Task<Result<BufferList>> ExportedDisk::read(ByteRange range) {
-  return run_limited_request({.name = "read"}, range.length,
-                             [range](CachedDisk& disk) { return disk.read(range); });
+  const RequestType type{.name = "read"};
+  const auto operation = [range](CachedDisk& disk) { return disk.read(range); };
+  return account_request(type, range.length, run_limited_request(type, range.length, operation));
 }
 
 Task<Result<>> ExportedDisk::write(uint64_t offset, Buffer data, bool force_unit_access) {
@@ -58,9 +80,10 @@ Task<Result<>> ExportedDisk::write(uint64_t offset, Buffer data, bool force_unit
       .kind = RequestKind::kWrite,
       .cause = force_unit_access ? wire::IO_WAIT_CAUSE_STORAGE : wire::IO_WAIT_CAUSE_DIRTY_LIMIT};
   const uint64_t size = data.size();
-  return run_limited_request(type, size, [=, data = std::move(data)](CachedDisk& disk) {
+  auto operation = [=, data = std::move(data)](CachedDisk& disk) {
     return disk.write(offset, data, force_unit_access);
-  });
+  };
+  return account_request(type, size, run_limited_request(type, size, std::move(operation)));
 }
 
 Task<Result<>> ExportedDisk::write_zeroes(ByteRange range, bool force_unit_access) {
@@ -70,14 +93,15 @@ Task<Result<>> ExportedDisk::write_zeroes(ByteRange range, bool force_unit_acces
   const RequestType type{.name = "write_zeroes",
                          .kind = RequestKind::kWrite,
                          .is_fragment = range.length == nbd::kMaxPayloadSize};
-  return run_limited_request(type, type.is_fragment ? range.length : kSectorSize,
-                             [=](CachedDisk& disk) { return disk.write_zeroes(range, force_unit_access); });
+  const auto operation = [=](CachedDisk& disk) { return disk.write_zeroes(range, force_unit_access); };
+  return account_request(type, 0,
+                         run_limited_request(type, type.is_fragment ? range.length : kSectorSize, operation));
 }
 
 // An incoming disk has no dirty data, so its flush succeeds like a read.
 Task<Result<>> ExportedDisk::flush() {
-  return access_.run_request(disk_index_, {.name = "flush", .kind = RequestKind::kFlush},
-                             [](CachedDisk& disk) { return disk.flush(); });
+  const RequestType type{.name = "flush", .kind = RequestKind::kFlush};
+  return account_request(type, 0, access_.run_request(disk_index_, type, std::mem_fn(&CachedDisk::flush)));
 }
 
 Task<Result<std::vector<Extent>>> ExportedDisk::get_block_status(ByteRange range, StatusScope scope) {

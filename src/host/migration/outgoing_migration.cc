@@ -325,10 +325,17 @@ Task<Result<>> OutgoingMigration::admit_external_copy() {
 // QEMU chooses when it stops the guest, and reports that only after the guest's disk requests have ended.
 // Until then it appears frozen.
 Task<> OutgoingMigration::release_replies_while_frozen() {
+  std::shared_ptr<const void> limit_suspension;
   while (!co_await guest_stopped_.wait_until(get_time() + kMinFreezeDuration / 2)) {
+    limit_suspension.reset();
     if (get_time() - interruptions_->start_time.value_or(get_time()) >= kMinFreezeDuration) {
       for (const auto& disk : attachment_.get_disks().get_caches()) {
         disk->release_held_replies();
+      }
+      // A hypervisor that can save its queue shows its stop at once, so its other freezes lift no limit.
+      if (const auto& queue = admission_.get_queue_estimator().get_estimate();
+          !queue || !queue->can_be_saved) {
+        limit_suspension = attachment_.get_access().suspend_rate_limits();
       }
     }
   }
@@ -394,6 +401,7 @@ Task<Result<>> OutgoingMigration::release_guest(std::string vm_state) {
 
 Task<Result<>> OutgoingMigration::enforce_pause_deadline() {
   pause_start_time_ = co_await guest_stopped_.wait();
+  limit_suspension_ = attachment_.get_access().suspend_rate_limits();
   cache_sender_.stop_rounds();
   admission_.get_queue_estimator().stop_sampling();
   for (const auto& disk : attachment_.get_disks().get_caches()) {
@@ -510,13 +518,18 @@ Task<Result<>> OutgoingMigration::resume_on_source() {
   tasks.push_back(attachment_.get_ownership().get_source().abort_release());
   if (attachment_.get_vm() != nullptr) {
     tasks.push_back(resume_vm());
+  } else {
+    limit_suspension_.reset();
   }
   return run_all(std::move(tasks));
 }
 
 // An unresponsive hypervisor must neither keep the migration pending nor cost the VM.
 Task<Result<>> OutgoingMigration::resume_vm() {
+  // The end of a memory copy may also wait for the guest's queue.
+  limit_suspension_ = attachment_.get_access().suspend_rate_limits();
   const Result<> resumed = co_await attachment_.get_vm()->resume();
+  limit_suspension_.reset();
   record_pause();
   if (!resumed && resumed.error().code == ErrorCode::kTimeout) {
     resume_delay_note_ = "; " + resumed.error().message;

@@ -79,6 +79,8 @@ class OutgoingMigration {
   // Present in an external migration.
   std::optional<Future<bool>> external_copy_allowed_;
   Future<TimePoint> guest_stopped_;
+  // From the guest's stop, or from the decision to abort, until it runs again.
+  std::shared_ptr<const void> limit_suspension_;
   wire::CommitRequest commit_request_;
   Future<bool> resumption_reported_;
   bool is_commit_revocable_ = true;

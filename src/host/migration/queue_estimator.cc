@@ -45,13 +45,14 @@ Task<> QueueEstimator::sample_queue() {
     for (size_t index = 0; index < loads.size(); ++index) {
       const DiskCounters counters = read_counters(index);
       const DiskCounters previous = std::exchange(previous_counters[index], counters).value_or(counters);
-      loads[index] =
-          add_sample(loads[index],
-                     {.interval = sample_time - previous_time,
-                      .queue_length = queue.request_counts[index],
-                      .increase = subtract_counters(counters, previous),
-                      .flush_bytes_per_second = caches[index]->get_writeback_status().flush_bytes_per_second,
-                      .can_be_saved = queue.can_be_saved});
+      loads[index] = add_sample(
+          loads[index],
+          {.interval = sample_time - previous_time,
+           .queue_length = queue.request_counts[index],
+           .increase = subtract_counters(counters, previous),
+           .flush_bytes_per_second = caches[index]->get_writeback_status().flush_bytes_per_second,
+           .can_be_saved = queue.can_be_saved,
+           .rate_limited_cost = attachment_.get_limiter(index).find_cost_if_limited_since(previous_time)});
     }
     const QueueLoad load = combine_loads(loads);
     // The link may be slower than assumed. The measurement sends no more than the pause would.

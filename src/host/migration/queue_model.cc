@@ -58,6 +58,13 @@ DiskLoad add_sample(DiskLoad load, const DiskSample& sample) {
     load.accelerated_seconds += estimate_stopped_seconds(writes.count, writes.duration) +
                                 writes.byte_count / sample.flush_bytes_per_second;
   }
+
+  load.rate_limited_request_seconds.reset();
+  if (const std::optional<attachment::RequestCost>& cost = sample.rate_limited_cost) {
+    load.rate_limited_request_seconds =
+        estimate_stopped_seconds(1, cost->latency) +
+        (sample.flush_bytes_per_second > 0 ? cost->written_bytes / sample.flush_bytes_per_second : 0);
+  }
   return load;
 }
 
@@ -66,8 +73,14 @@ Duration estimate_service_time(const DiskLoad& load) {
   // The time that the recent requests would have needed in a stopped guest.
   const double stopped_seconds =
       load.seconds * std::max(1 - load.accelerated_count / load.served_count, 0.0) + load.accelerated_seconds;
-  return cache::compute_duration(load.request_seconds * std::min(stopped_seconds / load.seconds, 1.0),
-                                 load.served_count);
+  const Duration duration = cache::compute_duration(
+      load.request_seconds * std::min(stopped_seconds / load.seconds, 1.0), load.served_count);
+  // The rate of service under a rate limit says nothing about that after the stop, which suspends the limit.
+  return load.rate_limited_request_seconds
+             ? std::min(duration,
+                        cache::compute_duration(load.request_seconds * *load.rate_limited_request_seconds,
+                                                load.seconds))
+             : duration;
 }
 
 QueueLoad combine_loads(std::span<const DiskLoad> loads) {
@@ -79,7 +92,7 @@ QueueLoad combine_loads(std::span<const DiskLoad> loads) {
     request_count += mean_length;
     large_count += mean_length * std::min(load.large_count / load.served_count, 1.0);
     queue.service_time = std::max(queue.service_time, estimate_service_time(load));
-    queue.has_limited_writes |= load.has_limited_writes;
+    queue.has_limited_writes |= load.has_limited_writes || load.rate_limited_request_seconds.has_value();
   }
   queue.request_count = std::llround(request_count);
   queue.large_count = std::llround(large_count);

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "host/attachment/access_control.h"
+#include "host/attachment/disk_limiter.h"
 
 namespace handoff::migration {
 
@@ -29,6 +30,8 @@ struct DiskSample {
   double flush_bytes_per_second = 0;
   // See hypervisor::RequestQueue.
   bool can_be_saved = true;
+  // Present if a rate limit of the disk has delayed a reply in the interval.
+  std::optional<attachment::RequestCost> rate_limited_cost = std::nullopt;
 };
 
 // Sums over the samples of one disk, which decay with each sample.
@@ -43,6 +46,8 @@ struct DiskLoad {
   double accelerated_seconds = 0;
   // Whether the latest sample had writes under a bandwidth limit that the stop would not save.
   bool has_limited_writes = false;
+  // Present if it had a rate limit in effect: what each request would need in a stopped guest.
+  std::optional<double> rate_limited_request_seconds = std::nullopt;
 };
 
 // The mean queue of all disks of a guest.

@@ -203,7 +203,10 @@ Task<Result<wire::Empty>> fence_group(GroupTable& table, wire::FenceGroupRequest
 Task<Result<wire::Empty>> update_layout(GroupTable& table, wire::UpdateLayoutRequest request) {
   CO_RETURN_IF_ERROR(wire::validate_layout(request.layout()));
   CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(GroupId(request.layout().group_id())));
-  group->get_attachment().get_ownership().update_layout(request.layout());
+  group->get_attachment().update_layout(request.layout());
+  if (std::ranges::any_of(request.layout().disks(), &wire::DiskLayout::has_limits)) {
+    group->update_record();
+  }
   co_return wire::Empty();
 }
 
