@@ -15,6 +15,9 @@ class AtomicFile {
   static Result<std::unique_ptr<AtomicFile>> create(const std::string& path, bool may_overwrite);
   ~AtomicFile();
 
+  const std::string& get_path() const { return path_; }
+  // For another program that writes the contents.
+  int get_descriptor() const { return descriptor_.get(); }
   Result<> write_at(uint64_t offset, std::string_view data);
   Result<> set_size(uint64_t size);
   // Makes the contents and the directory entry durable.

@@ -8,6 +8,10 @@
 
 namespace handoff::client {
 
+// The name of an empty bitmap in a qcow2 file that has only the changes since a snapshot. Without a backing
+// file, nothing else tells it from a whole disk.
+inline constexpr std::string_view kChangesMarker = "handoff-changes-only";
+
 // QEMU gets the descriptor that was checked instead of a path, which it would parse and could race with.
 struct QemuImage {
   std::string format;
@@ -18,8 +22,8 @@ struct QemuImage {
                                                     const std::string& output_path) const;
 };
 
-// Fails if the image is inconsistent or truncated. QEMU opens such an image for reading, and returns zeros or
-// metadata in place of its data. `file` reads the image's undecoded bytes.
+// Fails if the image is inconsistent or truncated, or has kChangesMarker. QEMU opens such an image for
+// reading, and returns zeros or metadata in place of its data. `file` reads the image's undecoded bytes.
 // Precondition: QEMU has accepted the header.
 Task<Result<>> check_image(QemuImage image, ImageSource& file, std::string scratch_directory);
 

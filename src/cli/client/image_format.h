@@ -11,6 +11,7 @@
 namespace handoff::client {
 
 inline constexpr std::string_view kRawFormat = "raw";
+inline constexpr std::string_view kQcow2Format = "qcow2";
 inline constexpr size_t kImageHeaderSize = 64 * kKiB;
 
 // QEMU's names of the formats that can be imported.

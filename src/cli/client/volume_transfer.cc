@@ -1,5 +1,6 @@
 #include "cli/client/volume_transfer.h"
 
+#include <fmt/ranges.h>
 #include <grpcpp/channel.h>
 
 #include <cstring>
@@ -8,8 +9,8 @@
 #include "api/status.h"
 #include "base/common/names.h"
 #include "base/common/units.h"
-#include "cli/client/atomic_file.h"
 #include "cli/client/image_format.h"
+#include "cli/client/image_sink.h"
 #include "cli/client/image_source.h"
 
 namespace handoff::client {
@@ -118,16 +119,20 @@ Result<> copy_nonzero_data(uint64_t offset, std::string_view data, TransferProgr
   return {};
 }
 
+template <typename Response>
 class ImageUpload {
  public:
-  ImageUpload(const ApiClient& client, const std::shared_ptr<grpc::Channel>& channel, uint64_t command_id)
+  // start_call is the method of the stub that method_name names.
+  ImageUpload(const ApiClient& client, const std::shared_ptr<grpc::Channel>& channel, uint64_t command_id,
+              std::string_view method_name, auto start_call)
       : stub_(channel),
+        method_name_(method_name),
         command_id_(command_id),
         call_(client, channel, command_id),
-        writer_(stub_.AsyncImportImage(call_.get_context(), &image_, call_.get_queue(), &call_)),
+        writer_((stub_.*start_call)(call_.get_context(), &response_, call_.get_queue(), &call_)),
         is_open_(call_.wait_for_operation()) {}
 
-  Result<v1::Image> upload_image(ImageSource& source, const ImportOptions& options) {
+  Result<Response> upload_image(ImageSource& source, const ImportOptions& options) {
     // If the controller ended the stream, its status has the reason.
     if (const Result<> sent = send_requests(source, options); !sent && is_open_) {
       call_.cancel_call(sent.error());
@@ -135,10 +140,10 @@ class ImageUpload {
     const Result<> result = call_.finish_stream(*writer_);
     if (!result && has_sent_finish_ &&
         (is_transient(result.error()) || result.error().code == ErrorCode::kCancelled)) {
-      return make_unknown_outcome_error("ImportImage", command_id_, result.error());
+      return make_unknown_outcome_error(method_name_, command_id_, result.error());
     }
     RETURN_IF_ERROR(result);
-    return image_;
+    return response_;
   }
 
  private:
@@ -184,14 +189,32 @@ class ImageUpload {
   }
 
   v1::Controller::Stub stub_;
+  const std::string_view method_name_;
   const uint64_t command_id_;
   StreamingCall call_;
-  v1::Image image_;
+  Response response_;
   const std::unique_ptr<grpc::ClientAsyncWriter<v1::ImportImageRequest>> writer_;
   bool is_open_;
   bool has_sent_finish_ = false;
   TimePoint last_send_time_;
 };
+
+template <typename Response>
+Result<Response> import_file(const ApiClient& client, const ImportOptions& options,
+                             std::string_view method_name, auto start_call) {
+  const auto source = open_image_source(options.path, options.format);
+  if (!source) {
+    return make_error(source.error().code, "{}: {}", options.path, source.error().message);
+  }
+  if (const uint64_t size = (*source)->get_size(); size == 0 || size > kMaxDiskSize) {
+    return make_error(ErrorCode::kInvalidArgument, "{}: an image must have 1 byte to {}: size={}",
+                      options.path, format_size(kMaxDiskSize), size);
+  }
+  uint64_t command_id = 0;
+  ASSIGN_OR_RETURN(const auto leader, client.find_leader(&command_id));
+  return ImageUpload<Response>(client, leader, command_id, method_name, start_call)
+      .upload_image(**source, options);
+}
 
 // Distinguishes the volumes that have had one name.
 struct VolumeIdentity {
@@ -199,7 +222,26 @@ struct VolumeIdentity {
   int64_t create_time_ns;
 };
 
+Result<VolumeIdentity> get_snapshot_identity(const ApiClient& client, const std::string& selector) {
+  const size_t separator = selector.find('/');
+  ASSIGN_OR_RETURN(const v1::Snapshot snapshot,
+                   client.call(kGetSnapshot, make_name_request(selector.substr(0, separator))));
+  std::vector<std::string> selectors;
+  for (const v1::SnapshotDisk& disk : snapshot.disks()) {
+    selectors.push_back(fmt::format("{}/{}", snapshot.name(), disk.name()));
+    if (selectors.back() == selector || (separator == std::string::npos && snapshot.disks_size() == 1)) {
+      return VolumeIdentity{disk.size(), snapshot.create_time_ns()};
+    }
+  }
+  return make_error(separator == std::string::npos ? ErrorCode::kInvalidArgument : ErrorCode::kNotFound,
+                    "{} does not name one disk of the snapshot, which has {}", selector,
+                    fmt::join(selectors, ", "));
+}
+
 Result<VolumeIdentity> get_volume_identity(const ApiClient& client, const ExportOptions& options) {
+  if (options.kind == VolumeKind::kSnapshot) {
+    return get_snapshot_identity(client, options.name);
+  }
   if (options.kind == VolumeKind::kVolumeId) {
     v1::VolumeRequest request;
     request.set_volume_id(options.volume_id);
@@ -214,20 +256,66 @@ Result<VolumeIdentity> get_volume_identity(const ApiClient& client, const Export
   return VolumeIdentity{disk.size(), disk.create_time_ns()};
 }
 
+Result<SinkFormat> select_sink_format(const ExportOptions& options) {
+  const bool has_only_changes = !options.since_snapshot.empty();
+  const std::string_view named_format = get_format_of_path(options.path);
+  std::string_view format = options.format;
+  if (format.empty()) {
+    format = has_only_changes || named_format == kQcow2Format ? kQcow2Format : kRawFormat;
+  }
+  // An import would otherwise decode what a guest has written.
+  if (named_format != format && (named_format != kRawFormat || options.path.ends_with(".raw"))) {
+    return make_error(ErrorCode::kInvalidArgument, "{}: the export is {}, but the file name implies {}",
+                      options.path, format, named_format);
+  }
+  if (format == kQcow2Format) {
+    return has_only_changes ? SinkFormat::kQcow2Changes : SinkFormat::kQcow2;
+  }
+  if (has_only_changes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a raw file cannot tell unchanged sectors from zeroed ones");
+  }
+  return SinkFormat::kRaw;
+}
+
+v1::ExportVolumeRequest make_export_request(const ExportOptions& options) {
+  v1::ExportVolumeRequest request;
+  switch (options.kind) {
+    case VolumeKind::kDisk:
+      request.set_disk(options.name);
+      break;
+    case VolumeKind::kImage:
+      request.set_image(options.name);
+      break;
+    case VolumeKind::kSnapshot:
+      request.set_snapshot(options.name);
+      request.set_since_snapshot(options.since_snapshot);
+      break;
+    case VolumeKind::kVolumeId:
+      request.set_volume_id(options.volume_id);
+      request.set_accepts_data_loss(options.accepts_data_loss);
+      break;
+  }
+  return request;
+}
+
+// A block of zeros is a change too.
+Result<> write_change(ImageSink& sink, const v1::DataChunk& chunk, TransferProgress& progress) {
+  progress.offset = chunk.offset() + chunk.data().size() + chunk.zero_length();
+  progress.data_bytes += chunk.data().size();
+  progress.zero_bytes += chunk.zero_length();
+  return chunk.data().empty() ? sink.write_zeros({chunk.offset(), chunk.zero_length()})
+                              : sink.write_data(chunk.offset(), chunk.data());
+}
+
 }  // namespace
 
 Result<v1::Image> import_image(const ApiClient& client, const ImportOptions& options) {
-  const auto source = open_image_source(options.path, options.format);
-  if (!source) {
-    return make_error(source.error().code, "{}: {}", options.path, source.error().message);
-  }
-  if (const uint64_t size = (*source)->get_size(); size == 0 || size > kMaxDiskSize) {
-    return make_error(ErrorCode::kInvalidArgument, "{}: an image must have 1 byte to {}: size={}",
-                      options.path, format_size(kMaxDiskSize), size);
-  }
-  uint64_t command_id = 0;
-  ASSIGN_OR_RETURN(const auto leader, client.find_leader(&command_id));
-  return ImageUpload(client, leader, command_id).upload_image(**source, options);
+  return import_file<v1::Image>(client, options, "ImportImage", &v1::Controller::Stub::AsyncImportImage);
+}
+
+Result<v1::Disk> import_disk(const ApiClient& client, const ImportOptions& options) {
+  return import_file<v1::Disk>(client, options, "ImportDisk", &v1::Controller::Stub::AsyncImportDisk);
 }
 
 Result<> read_volume(const ApiClient& client, const v1::ExportVolumeRequest& request,
@@ -268,28 +356,24 @@ Result<v1::Image> create_image(const ApiClient& client, const v1::CreateImageReq
 }
 
 Result<TransferProgress> export_volume(const ApiClient& client, const ExportOptions& options) {
-  // An import would otherwise decode what a guest has written.
-  if (const std::string_view format = get_format_of_path(options.path); format != kRawFormat) {
-    return make_error(ErrorCode::kInvalidArgument, "{}: an export is raw, but the file name implies {}",
-                      options.path, format);
-  }
-  ASSIGN_OR_RETURN(const auto file, AtomicFile::create(options.path, options.may_overwrite));
-  TransferProgress progress;
+  ASSIGN_OR_RETURN(const SinkFormat format, select_sink_format(options));
   ASSIGN_OR_RETURN(const VolumeIdentity identity, get_volume_identity(client, options));
-  progress.size = identity.size;
-  RETURN_IF_ERROR(file->set_size(progress.size));
-  v1::ExportVolumeRequest request;
-  if (options.kind == VolumeKind::kVolumeId) {
-    request.set_volume_id(options.volume_id);
-    request.set_accepts_data_loss(options.accepts_data_loss);
-  } else {
-    *(options.kind == VolumeKind::kImage ? request.mutable_image() : request.mutable_disk()) = options.name;
-  }
-  RETURN_IF_ERROR(read_volume(client, request, [&](const v1::DataChunk& chunk) -> Result<> {
-    RETURN_IF_ERROR(copy_nonzero_data(chunk.offset(), chunk.data(), progress,
-                                      std::bind_front(&AtomicFile::write_at, file.get())));
-    return options.report_progress(progress);
-  }));
+  TransferProgress progress{.size = identity.size};
+  ASSIGN_OR_RETURN(const auto sink,
+                   create_image_sink(options.path, options.may_overwrite, format, progress.size));
+  RETURN_IF_ERROR(
+      read_volume(client, make_export_request(options), [&](const v1::DataChunk& chunk) -> Result<> {
+        if (chunk.offset() + chunk.data().size() + chunk.zero_length() > progress.size) {
+          return make_error(ErrorCode::kFailedPrecondition,
+                            "the size of {} changed during the export; repeat it: size={}", options.name,
+                            progress.size);
+        }
+        RETURN_IF_ERROR(format == SinkFormat::kQcow2Changes
+                            ? write_change(*sink, chunk, progress)
+                            : copy_nonzero_data(chunk.offset(), chunk.data(), progress,
+                                                std::bind_front(&ImageSink::write_data, sink.get())));
+        return options.report_progress(progress);
+      }));
   // The size and the data come from separate calls, each of which resolves the name.
   ASSIGN_OR_RETURN(const VolumeIdentity final_identity, get_volume_identity(client, options));
   if (final_identity.create_time_ns != identity.create_time_ns) {
@@ -303,7 +387,7 @@ Result<TransferProgress> export_volume(const ApiClient& client, const ExportOpti
   }
   progress.offset = progress.size;
   RETURN_IF_ERROR(options.report_progress(progress));
-  RETURN_IF_ERROR(file->commit());
+  RETURN_IF_ERROR(sink->commit());
   return progress;
 }
 

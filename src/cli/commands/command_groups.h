@@ -21,6 +21,7 @@ CommandGroup make_host_commands();
 CommandGroup make_image_commands();
 CommandGroup make_migration_commands();
 CommandGroup make_rollout_commands();
+CommandGroup make_snapshot_commands();
 CommandGroup make_storage_commands();
 CommandGroup make_vm_commands();
 

@@ -5,6 +5,7 @@
 #include "cli/commands/disk_traffic_commands.h"
 #include "cli/commands/file_transfer.h"
 #include "cli/commands/migration_control.h"
+#include "cli/commands/snapshot_commands.h"
 
 namespace handoff::cli {
 namespace {
@@ -16,13 +17,19 @@ Result<uint64_t> parse_disk_size(const std::string& text) {
 Output make_disk_output(const v1::Disk& disk) { return Output(disk).hide_in_text({"layout"}); }
 
 Result<Output> create_disk(Invocation& invocation) {
-  if (!invocation.has_argument("--size") && !invocation.has_argument("--base")) {
-    return invocation.make_usage_error("--size is required without --base");
+  const bool has_base = invocation.has_argument("--base");
+  const bool has_snapshot = invocation.has_argument("--snapshot");
+  if (has_base && has_snapshot) {
+    return invocation.make_usage_error("--base and --snapshot exclude each other");
+  }
+  if (!has_base && !has_snapshot && !invocation.has_argument("--size")) {
+    return invocation.make_usage_error("--size is required without --base or --snapshot");
   }
   v1::CreateDiskRequest request;
   request.set_name(invocation.get_string("NAME"));
   request.set_size(invocation.get_size("--size").value_or(0));
   request.set_base_image(invocation.get_string("--base"));
+  request.set_snapshot(invocation.get_string("--snapshot"));
   ASSIGN_OR_RETURN(const v1::Disk disk, invocation.call(client::kCreateDisk, request));
   return make_disk_output(disk);
 }
@@ -32,6 +39,14 @@ Result<Output> resize_disk(Invocation& invocation) {
   request.set_name(invocation.get_string("NAME"));
   request.set_size(invocation.get_size("--size").value_or(0));
   ASSIGN_OR_RETURN(const v1::Disk disk, invocation.call(client::kResizeDisk, request));
+  return make_disk_output(disk);
+}
+
+Result<Output> revert_disk(Invocation& invocation) {
+  v1::RevertDiskRequest request;
+  request.set_name(invocation.get_string("NAME"));
+  request.set_snapshot(invocation.get_string("--snapshot"));
+  ASSIGN_OR_RETURN(const v1::Disk disk, invocation.call(client::kRevertDisk, request));
   return make_disk_output(disk);
 }
 
@@ -72,20 +87,35 @@ Result<Output> detach_disk(Invocation& invocation) {
 CommandGroup make_disk_commands() {
   const ObjectKind disk{"disk", "web-root"};
   const Parameter name = make_name_parameter(disk.noun);
-  const Columns columns{{"NAME", "name"}, {"SIZE", "size"},        {"BASE", "base_image"},
-                        {"VM", "vm"},     {"OWNER", "owner.host"}, {"EPOCH", "owner.epoch"}};
+  const Columns columns{{"NAME", "name"},        {"SIZE", "size"}, {"USED", "used_bytes"},
+                        {"BASE", "base_image"},  {"VM", "vm"},     {"OWNER", "owner.host"},
+                        {"EPOCH", "owner.epoch"}};
   return {
       "disk",
       "Thin, replicated disks and their NBD exports",
       {
           {.verb = "create",
-           .help = "Create a thin disk, or an instant clone of an image",
+           .help = "Create a thin disk, or an instant clone of an image or a snapshot",
            .parameters = {name,
                           {"--size", make_value_type("SIZE", parse_disk_size),
-                           "A multiple of 512 bytes, up to 16TiB (default: that of the base)"},
-                          {"--base", kNameType, "Base image"}},
-           .examples = {"data --size 100G", "web-root --size 20G --base debian-12"},
+                           "A multiple of 512 bytes, up to 16TiB (default: that of the base or snapshot)"},
+                          {"--base", kNameType, "Base image"},
+                          {"--snapshot", make_snapshot_selector_type(), "Snapshot to clone"}},
+           .examples = {"data --size 100G", "web-root --size 20G --base debian-12",
+                        "data-test --snapshot monday"},
            .run = create_disk},
+          make_disk_import_command(),
+          {.verb = "revert",
+           .help = "Discard the data of a detached disk, and give it that of a snapshot",
+           .parameters = {name,
+                          {"--snapshot", make_snapshot_selector_type(),
+                           "A snapshot of the disk, or the one from which it was cloned", Arity::kRequired}},
+           .examples = {"data --snapshot monday"},
+           .run = revert_disk,
+           .notes = "Later snapshots remain. To keep the current data, take another snapshot first."},
+          disk.make_command("flatten",
+                            "Copy what a clone reads from its image or its origin, so that it can be deleted",
+                            client::kFlattenDisk, make_disk_output),
           {.verb = "resize",
            .help = "Grow a disk, also while it is attached or its VM runs",
            .parameters = {name,

@@ -4,6 +4,7 @@
 
 #include "base/common/units.h"
 #include "cli/client/image_format.h"
+#include "cli/commands/snapshot_commands.h"
 #include "cli/framework/interrupt.h"
 #include "cli/framework/progress_display.h"
 
@@ -21,7 +22,10 @@ client::TransferCallback make_progress_callback(ProgressDisplay& display, const 
   };
 }
 
-Result<Output> import_image(Invocation& invocation) {
+template <typename Response>
+Result<Output> import_file(Result<Response> (*import_volume)(const client::ApiClient&,
+                                                             const client::ImportOptions&),
+                           Invocation& invocation) {
   ASSIGN_OR_RETURN(const client::ApiClient* const client, invocation.get_client());
   const std::string name = invocation.get_string("NAME");
   ProgressDisplay display;
@@ -30,8 +34,15 @@ Result<Output> import_image(Invocation& invocation) {
       .path = invocation.get_string("FILE"),
       .format = invocation.get_string("--format"),
       .report_progress = make_progress_callback(display, "importing " + name)};
-  ASSIGN_OR_RETURN(const v1::Image image, client::import_image(*client, options));
-  return Output(image);
+  ASSIGN_OR_RETURN(const Response response, import_volume(*client, options));
+  return Output(response).hide_in_text({"layout"});
+}
+
+Parameters make_import_parameters(const std::string& noun) {
+  return {make_name_parameter(noun),
+          {"FILE", kPathType, "Regular file or block device", Arity::kRequired},
+          {"--format", make_choice_type(client::list_image_formats()),
+           "Format of FILE (default: by its extension, or else raw)"}};
 }
 
 Result<Output> create_image(Invocation& invocation) {
@@ -49,6 +60,8 @@ Result<Output> create_image(Invocation& invocation) {
 Parameters make_export_parameters(Parameter source) {
   return {std::move(source),
           {"FILE", kPathType, "Output file; it appears only when complete", Arity::kRequired},
+          {"--format", make_choice_type({"raw", "qcow2"}),
+           "Format of FILE (default: by its extension, or else raw)"},
           {"--force", kFlagType, "Replace FILE if it exists"}};
 }
 
@@ -60,9 +73,11 @@ Result<Output> export_volume(client::VolumeKind kind, Invocation& invocation) {
   const client::ExportOptions options{
       .kind = kind,
       .name = name,
+      .since_snapshot = kind == client::VolumeKind::kSnapshot ? invocation.get_string("--since") : "",
       .volume_id = has_volume_id ? *parse_volume_id(name) : 0,
       .accepts_data_loss = has_volume_id && invocation.has_argument("--accept-data-loss"),
       .path = invocation.get_string("FILE"),
+      .format = invocation.get_string("--format"),
       .may_overwrite = invocation.has_argument("--force"),
       .report_progress = make_progress_callback(display, "exporting " + name)};
   const Result<client::TransferProgress> result = client::export_volume(*client, options);
@@ -70,11 +85,15 @@ Result<Output> export_volume(client::VolumeKind kind, Invocation& invocation) {
     return make_error(ErrorCode::kAlreadyExists, "{}; --force replaces it", result.error().message);
   }
   RETURN_IF_ERROR(result);
-  return Output()
-      .set_field(has_volume_id ? "volume_id" : "name", name)
+  Output output;
+  output.set_field(has_volume_id ? "volume_id" : "name", name)
       .set_field("file", options.path)
       .set_field("size", result->size)
       .set_field("data_bytes", result->data_bytes);
+  if (!options.since_snapshot.empty()) {
+    output.set_field("zero_bytes", result->zero_bytes).set_field("since", options.since_snapshot);
+  }
+  return output;
 }
 
 }  // namespace
@@ -89,18 +108,25 @@ Result<uint64_t> parse_volume_id(const std::string& text) {
   return volume_id;
 }
 
-Command make_import_command() {
+Command make_image_import_command() {
   return {.verb = "import",
           .help = "Copy a file into storage as an immutable base image",
-          .parameters = {make_name_parameter("image"),
-                         {"FILE", kPathType, "Regular file or block device", Arity::kRequired},
-                         {"--format", make_choice_type(client::list_image_formats()),
-                          "Format of FILE (default: by its extension, or else raw)"}},
+          .parameters = make_import_parameters("image"),
           .examples = {"debian-12 debian-12.qcow2", "backup /dev/vg0/root --format raw"},
-          .run = import_image,
+          .run = std::bind_front(import_file<v1::Image>, client::import_image),
           .notes =
               "Holes and zero blocks use no space. An image that is damaged, is in use or refers to other\n"
               "files is refused. So is, without --format, one whose signature contradicts its name."};
+}
+
+Command make_disk_import_command() {
+  return {
+      .verb = "import",
+      .help = "Copy a file into a new disk that depends on no image",
+      .parameters = make_import_parameters("disk"),
+      .examples = {"restored monday.qcow2"},
+      .run = std::bind_front(import_file<v1::Disk>, client::import_disk),
+      .notes = "The disk appears only when it is complete. It accepts the files that 'image import' does."};
 }
 
 Command make_image_create_command() {
@@ -118,7 +144,7 @@ Command make_image_create_command() {
 
 Command make_export_command(const ObjectKind& object_kind, client::VolumeKind volume_kind) {
   return {.verb = "export",
-          .help = "Write the contents to a sparse raw file",
+          .help = "Write the contents to a sparse raw or qcow2 file",
           .parameters = make_export_parameters(make_name_parameter(object_kind.noun)),
           .examples = {fmt::format("{0} {0}.raw", object_kind.example_key)},
           .run = std::bind_front(export_volume, volume_kind),
@@ -128,9 +154,26 @@ Command make_export_command(const ObjectKind& object_kind, client::VolumeKind vo
                   : ""};
 }
 
+Command make_snapshot_export_command() {
+  return {.verb = "export",
+          .help = "Write one disk of a snapshot, or only its changes, to a raw or qcow2 file",
+          .parameters = concatenate_parameters(
+              make_export_parameters({"NAME", make_snapshot_selector_type(),
+                                      "Name of the snapshot; NAME/DISK if it has several disks",
+                                      Arity::kRequired}),
+              {{"--since", make_snapshot_selector_type(),
+                "Write a qcow2 file of the changes since this snapshot"}}),
+          .examples = {"monday monday.qcow2", "tuesday tuesday.qcow2 --since monday",
+                       "nightly/web-root root.raw"},
+          .run = std::bind_front(export_volume, client::VolumeKind::kSnapshot),
+          .notes =
+              "A file of changes is the whole disk once it has a backing file:\n"
+              "  qemu-img rebase -u -b monday.qcow2 -F qcow2 tuesday.qcow2"};
+}
+
 Command make_volume_export_command() {
   return {.verb = "export",
-          .help = "Write a disk or an image to a sparse raw file, also if the catalog lacks its record",
+          .help = "Write a disk or an image to a file, also if the catalog lacks its record",
           .parameters = concatenate_parameters(
               make_export_parameters({"--volume-id", make_value_type("ID", parse_volume_id),
                                       "From 'storage list-unrecorded' or 'catalog show'", Arity::kRequired}),

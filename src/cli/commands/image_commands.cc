@@ -13,7 +13,7 @@ CommandGroup make_image_commands() {
   return {"image",
           "Immutable base images",
           {
-              make_import_command(),
+              make_image_import_command(),
               make_image_create_command(),
               make_export_command(image, client::VolumeKind::kImage),
               make_list_command("List images", client::kListImages, columns),
