@@ -187,6 +187,12 @@ groups:
         annotations:
           summary: "Storage server {{ $labels.server }} is full, and has replicas of {{ $value }} VMs, which `cluster status` names."
           runbook: full-pool
+      - alert: HandoffDiskGrowthRefused
+        expr: max by (disk, vm) (handoff_controller_refused_disk)
+        labels: {severity: critical}
+        annotations:
+          summary: "Disk {{ $labels.disk }}{{ if $labels.vm }} of VM {{ $labels.vm }}{{ end }} is filling the pool, so its writes are refused."
+          runbook: full-pool
       - alert: HandoffWritebackStalled
         expr: >-
           min_over_time(handoff_host_dirty_bytes[10m]) > 0

@@ -130,6 +130,10 @@ int main(int argc, char** argv) {
                      {2s, 365 * 24h});
   flags.add_duration("replica-scan-interval", options.controller.replica_scan_interval,
                      "Time between searches for missing and lagging replicas", {1s, 24h});
+  flags.add_integer(
+      "max-overcommit-ratio", options.controller.max_overcommit_ratio,
+      "Refuse disks whose sizes add up to more than this multiple of the pool's capacity; 0 is no limit",
+      {0, 1'000'000});
   flags.add_integer("max-finished-migrations", options.controller.max_finished_migration_count,
                     "Finished migrations that the catalog keeps", {100, 100'000});
   flags.add_integer("max-finished-commands", options.controller.max_finished_command_count,

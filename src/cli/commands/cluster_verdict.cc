@@ -83,7 +83,11 @@ Verdict judge_cluster(const v1::ClusterStatus& status, bool is_local_cluster,
   add_count(kCritical, status.down_vm_count(), "VMs that should run and are not served");
   add_count(kCritical, health.unavailable_log_count(), "storage logs without a quorum of replicas");
   add_count(kCritical, health.damaged_log_count(), "storage logs with sectors that have no intact copy");
-  add_count(kCritical, status.full_storage_servers_size(), "storage servers that are full");
+  const int nearly_full_count =
+      std::ranges::count_if(status.full_storage_servers(), &v1::FullStorageServer::refuses_only_growth);
+  add_count(kCritical, status.full_storage_servers_size() - nearly_full_count,
+            "storage servers that are full");
+  add_count(kCritical, nearly_full_count, "storage servers that refuse the disks that grow fastest");
   add_count(kCritical, status.catalog().unconfirmed_count(),
             "records that wait for 'handoff catalog confirm'");
   add_node_problems(status, is_local_cluster, configured_controller_count, problems);

@@ -162,9 +162,12 @@ void add_term_metrics(const LeadershipTerm& term, MetricsSnapshot& metrics) {
   add_gauge("storage_machines", "Machines that run storage servers.", status.storage_machine_count());
   add_gauge("misplaced_logs", "Logs with two replicas in one failure domain.", health.misplaced_log_count());
   for (const v1::FullStorageServer& server : status.full_storage_servers()) {
-    metrics.add_gauge("handoff_controller_full_server_vms", "VMs with a replica on a server that is full.",
-                      server.vm_count(), {{"server", server.name()}});
+    if (!server.refuses_only_growth()) {
+      metrics.add_gauge("handoff_controller_full_server_vms", "VMs with a replica on a server that is full.",
+                        server.vm_count(), {{"server", server.name()}});
+    }
   }
+  add_refused_disk_metrics(term.inventory, metrics);
   for (const v1::Zone& zone : status.zones()) {
     metrics.add_gauge("handoff_controller_zone_is_lost",
                       "1 while most hosts or most storage servers of the zone are down.",

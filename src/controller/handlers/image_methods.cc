@@ -1,15 +1,11 @@
-#include "base/io/combinators.h"
+#include "controller/handlers/export_source.h"
 #include "controller/handlers/handler_support.h"
 #include "controller/state/group_record.h"
-#include "controller/state/layouts.h"
-#include "controller/storage/stored_volumes.h"
-#include "controller/storage/volume_export.h"
 
 namespace handoff::controller {
 namespace {
 
 constexpr Duration kProgressInterval = 200ms;
-constexpr Duration kLayoutUpdateInterval = 1s;
 
 v1::Image describe_image(const Image& image) {
   v1::Image description;
@@ -104,132 +100,12 @@ Result<wire::Empty> delete_image(LeadershipTerm& term, const v1::NameRequest& re
   return wire::Empty();
 }
 
-Result<std::vector<ByteRange>> decode_ranges(const v1::ExportVolumeRequest& request, uint64_t size) {
-  if (request.ranges().empty()) {
-    return std::vector{ByteRange{0, size}};
-  }
-  std::vector<ByteRange> ranges;
-  for (const v1::Range& range : request.ranges()) {
-    if ((range.offset() | range.length()) % kSectorSize != 0 || range.offset() > size ||
-        range.length() > size - range.offset() || (!ranges.empty() && range.offset() < ranges.back().end())) {
-      return make_error(
-          ErrorCode::kInvalidArgument,
-          "ranges must be sector-aligned, ascending and inside the volume: offset={} length={} size={}",
-          range.offset(), range.length(), size);
-    }
-    ranges.push_back({range.offset(), range.length()});
-  }
-  return ranges;
-}
-
-// Returns a layout whose volumes all have sealed_positions.
-Task<Result<wire::DiskLayout>> prepare_export(LeadershipTerm& term, const v1::ExportVolumeRequest& request) {
-  wire::DiskLayout layout;
-  if (request.has_volume_id()) {
-    CO_ASSIGN_OR_RETURN(StoredVolume volume,
-                        co_await find_stored_volume(term.context, VolumeId(request.volume_id())));
-    wire::VolumeLayout& overlay = *volume.layout.mutable_overlay();
-    if (overlay.sealed_positions().empty()) {
-      CO_ASSIGN_OR_RETURN(*overlay.mutable_sealed_positions(),
-                          co_await probe_volume_ends(term.context, overlay, request.accepts_data_loss()));
-    }
-    co_return std::move(volume.layout);
-  }
-  if (!term.catalog.is_verified()) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "the name may belong to another volume by now, so export by --volume-id: {}",
-                         term.inventory.check_writable().error().message);
-  }
-  if (request.has_image()) {
-    CO_ASSIGN_OR_RETURN(const Image* const image, resolve_image(term.inventory, request.image()));
-    *layout.mutable_overlay() = build_volume_layout(term.inventory, image->record.volume());
-    co_return layout;
-  }
-  CO_ASSIGN_OR_RETURN(const Disk* const disk, resolve_disk(term.inventory, request.disk()));
-  layout = build_disk_layout(term.inventory, disk->record);
-  Result<> result = co_await find_committed_positions(term.context, term.logs, *layout.mutable_overlay());
-  if (!result && result.error().code == ErrorCode::kFailedPrecondition) {
-    const auto group =
-        co_await term.groups.lock_group(term.inventory.find_disk_group(request.disk()), kShortLockTimeout);
-    if (group && !is_attached((*group)->record)) {
-      CO_RETURN_IF_ERROR(co_await term.authority.force_detachment(**group));
-      result = co_await find_committed_positions(term.context, term.logs, *layout.mutable_overlay());
-    }
-  }
-  CO_RETURN_IF_ERROR(result);
-  co_return layout;
-}
-
-// Adds the first log without a quorum to the message of a read that has timed out.
-Task<Error> explain_read_timeout(LeadershipTerm& term, const wire::DiskLayout& layout, Error error) {
-  for (const wire::VolumeLayout* volume : {&layout.base(), &layout.overlay()}) {
-    std::vector<Task<Result<repair::ReplicaReplies>>> probes;
-    for (const wire::LogLayout& log : volume->logs()) {
-      probes.push_back(term.logs.probe_log(LogId(log.log_id())));
-    }
-    for (int index = 0; const auto& replies : co_await collect_results(std::move(probes))) {
-      if (const auto log = term.logs.find_live_log(LogId(volume->logs(index++).log_id())); log && !replies) {
-        error.message += fmt::format("; {} is unavailable: {}", describe_log(term.inventory, (*log)->record),
-                                     replies.error().message);
-        co_return error;
-      }
-    }
-  }
-  co_return error;
-}
-
-// All replicas of a log can move, or change their addresses, between two reads.
-Task<> update_export_layout(LeadershipTerm& term, wire::VolumeLayout layout) {
-  while (true) {
-    co_await sleep_for(kLayoutUpdateInterval);
-    for (wire::LogLayout& log : *layout.mutable_logs()) {
-      if (term.logs.find_live_log(LogId(log.log_id()))) {
-        log = build_log_layout(term.inventory, LogId(log.log_id()));
-      }
-    }
-    co_await term.inventory.sync();
-    // The pool applies the layout to the volume that it shares with the export.
-    term.storage_pool.open_image(layout);
-  }
-}
-
-// Returns the chunks of one state of the volume. `layout` is the result of prepare_export for `request`.
-// Both, and layout_updates, must outlive the result.
-ChunkSource open_export(LeadershipTerm& term, const v1::ExportVolumeRequest& request,
-                        const wire::DiskLayout& layout, const std::vector<ByteRange>& ranges,
-                        TaskScope& layout_updates) {
-  layout_updates.spawn(update_export_layout(term, layout.overlay()));
-  if (layout.has_base()) {
-    layout_updates.spawn(update_export_layout(term, layout.base()));
-  }
-  const ChunkSource read_volume =
-      read_ranges(term.storage_pool, term.images.get_export_read_slots(), layout, ranges);
-  ChunkSource source = [&term, &layout, read_volume]() -> Task<Result<std::optional<v1::DataChunk>>> {
-    auto chunk = co_await read_volume();
-    if (!chunk && chunk.error().code == ErrorCode::kTimeout) {
-      co_return Failure(co_await explain_read_timeout(term, layout, chunk.error()));
-    }
-    co_return std::move(chunk);
-  };
-  if (request.has_image()) {
-    return source;
-  }
-  return add_change_check(std::move(source), [&term, &request, &layout] {
-    return request.has_volume_id()
-               ? check_ends_are_unchanged(term.context, layout.overlay(), request.accepts_data_loss())
-               : check_volume_is_unchanged(term.logs, layout.overlay());
-  });
-}
-
 Task<Result<>> export_volume(LeadershipTerm& term, ApiStream& stream) {
   v1::ExportVolumeRequest request;
   CO_RETURN_IF_ERROR(co_await stream.read_message(request));
-  CO_ASSIGN_OR_RETURN(const wire::DiskLayout layout, co_await prepare_export(term, request));
-  CO_ASSIGN_OR_RETURN(const std::vector<ByteRange> ranges, decode_ranges(request, layout.overlay().size()));
-  TaskScope layout_updates;
-  const ChunkSource read_volume = open_export(term, request, layout, ranges, layout_updates);
+  CO_ASSIGN_OR_RETURN(const auto source, co_await ExportSource::open(term, std::move(request)));
   while (true) {
-    CO_ASSIGN_OR_RETURN(const std::optional<v1::DataChunk> chunk, co_await read_volume());
+    CO_ASSIGN_OR_RETURN(const std::optional<v1::DataChunk> chunk, co_await source->read_chunk());
     if (!chunk) {
       co_return {};
     }
@@ -260,14 +136,12 @@ std::string serialize_final_progress(const Image& image) {
 // The copy does not hold the group's lock, so it cannot delay the start of a VM.
 Task<Result<std::string>> copy_disk(LeadershipTerm& term, ApiStream& stream, v1::CreateImageRequest request) {
   CO_RETURN_IF_ERROR(co_await check_source_is_detached(term, request.disk()));
-  v1::ExportVolumeRequest source;
-  source.set_disk(request.disk());
-  CO_ASSIGN_OR_RETURN(const wire::DiskLayout layout, co_await prepare_export(term, source));
+  v1::ExportVolumeRequest export_request;
+  export_request.set_disk(request.disk());
+  CO_ASSIGN_OR_RETURN(const auto source, co_await ExportSource::open(term, std::move(export_request)));
   v1::ImageHeader header;
   header.set_name(request.name());
-  header.set_size(layout.overlay().size());
-  TaskScope layout_updates;
-  const ChunkSource read_disk = open_export(term, source, layout, {{0, header.size()}}, layout_updates);
+  header.set_size(source->get_size());
 
   v1::CreateImageProgress progress;
   progress.set_size(header.size());
@@ -277,7 +151,7 @@ Task<Result<std::string>> copy_disk(LeadershipTerm& term, ApiStream& stream, v1:
       CO_RETURN_IF_ERROR(co_await stream.write_message(progress));
       next_report_time = get_time() + kProgressInterval;
     }
-    CO_ASSIGN_OR_RETURN(std::optional<v1::DataChunk> chunk, co_await read_disk());
+    CO_ASSIGN_OR_RETURN(std::optional<v1::DataChunk> chunk, co_await source->read_chunk());
     if (chunk) {
       progress.set_offset(chunk->offset() + chunk->data().size());
       progress.set_data_bytes(progress.data_bytes() + chunk->data().size());

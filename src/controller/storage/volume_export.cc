@@ -8,6 +8,7 @@
 namespace handoff::controller {
 namespace {
 
+constexpr Duration kChainLayoutUpdateInterval = 1s;
 constexpr Duration kChangeCheckInterval = 1s;
 constexpr Duration kCommitTimeout = 2s;
 constexpr Duration kCommitProbeInterval = 20ms;
@@ -71,6 +72,28 @@ Task<Result<wire::Position>> find_committed_position(const TermContext& context,
 }
 
 }  // namespace
+
+Task<> update_chain_layout(const TermContext& context, LogManager& logs, wire::DiskLayout disk) {
+  std::vector<wire::VolumeLayout> volumes;
+  for (const wire::VolumeLayout* const volume : list_chain_volumes(disk)) {
+    volumes.push_back(*volume);
+  }
+  while (true) {
+    co_await sleep_for(kChainLayoutUpdateInterval);
+    for (wire::VolumeLayout& volume : volumes) {
+      for (wire::LogLayout& log : *volume.mutable_logs()) {
+        if (logs.find_live_log(LogId(log.log_id()))) {
+          log = build_log_layout(context.inventory, LogId(log.log_id()));
+        }
+      }
+    }
+    co_await context.inventory.sync();
+    for (const wire::VolumeLayout& volume : volumes) {
+      // The pool applies the layout to the volume that it shares with the readers.
+      context.storage_pool.open_image(volume);
+    }
+  }
+}
 
 Task<Result<>> check_volume_is_unchanged(LogManager& logs, wire::VolumeLayout overlay) {
   for (int index = 0; index < overlay.logs_size(); ++index) {

@@ -11,6 +11,10 @@ namespace handoff::controller {
 Task<Result<>> find_committed_positions(const TermContext& context, LogManager& logs,
                                         wire::VolumeLayout& overlay);
 
+// All replicas of a log can move, or change their addresses, between two reads. Until it is cancelled, this
+// task passes the changes to the readers of `disk`.
+Task<> update_chain_layout(const TermContext& context, LogManager& logs, wire::DiskLayout disk);
+
 // Fails with kFailedPrecondition if a record after overlay.sealed_positions may have committed.
 Task<Result<>> check_volume_is_unchanged(LogManager& logs, wire::VolumeLayout overlay);
 

@@ -148,10 +148,18 @@ Task<Result<std::vector<ReplicaSummary>>> list_logs(rpc::ClientPool& pool, wire:
   co_return std::move(logs);
 }
 
-Task<uint64_t> fetch_live_bytes(rpc::ClientPool& pool, wire::StorageServer server, LogId log_id) {
+Task<std::optional<uint64_t>> try_fetch_live_bytes(rpc::ClientPool& pool, wire::StorageServer server,
+                                                   LogId log_id) {
   const auto reply = co_await list_page(pool, server, log_id, LogId(log_id - 1));
   const bool is_listed = reply && !reply->message.logs().empty() && reply->message.logs(0).log_id() == log_id;
-  co_return is_listed ? reply->message.logs(0).live_bytes() : 0;
+  if (!is_listed || !reply->message.logs(0).has_live_bytes()) {
+    co_return std::nullopt;
+  }
+  co_return reply->message.logs(0).live_bytes();
+}
+
+Task<uint64_t> fetch_live_bytes(rpc::ClientPool& pool, wire::StorageServer server, LogId log_id) {
+  co_return (co_await try_fetch_live_bytes(pool, std::move(server), log_id)).value_or(0);
 }
 
 Task<Result<>> test_writes(rpc::ClientPool& pool, wire::StorageServer server) {

@@ -112,7 +112,10 @@ Task<Result<std::vector<ReplicaSummary>>> list_logs(rpc::ClientPool& pool, wire:
 Task<Result<std::vector<ReplicaSummary>>> list_shard_logs(rpc::ClientPool& pool, wire::StorageServer server,
                                                           uint32_t shard_index,
                                                           bool should_read_disk_sizes = false);
-// Returns the live bytes of one replica, or 0 if they are unknown. Precondition: `server` is valid.
+// Both return the live bytes of one replica. If they are unknown, the second returns 0.
+// Precondition: `server` is valid.
+Task<std::optional<uint64_t>> try_fetch_live_bytes(rpc::ClientPool& pool, wire::StorageServer server,
+                                                   LogId log_id);
 Task<uint64_t> fetch_live_bytes(rpc::ClientPool& pool, wire::StorageServer server, LogId log_id);
 
 // Fails unless each shard of `server` completes a write.

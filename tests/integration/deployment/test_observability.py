@@ -14,7 +14,7 @@ from harness.programs import run_program
 # These name an object, and exist only while it has a fault.
 FAULT_SERIES = {f"handoff_controller_{name}" for name in [
     "host_down", "host_unhealthy", "vm_down", "rollout_stopped", "rollout_failed_host", "full_server_vms",
-    "zone_is_lost"]}
+    "refused_disk", "zone_is_lost"]}
 # These exist only while a drain or a migration runs.
 PROGRESS_SERIES = {f"handoff_controller_{name}" for name in [
     "drain_remaining_vms", "drain_memory_sent_bytes", "drain_memory_remaining_bytes",

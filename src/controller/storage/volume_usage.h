@@ -1,0 +1,25 @@
+#pragma once
+
+// The space that disks and snapshots use, and the overcommit limit. docs/guides/capacity.md defines both.
+
+#include "controller/context/context.h"
+
+namespace handoff::controller {
+
+// The logs whose data counts for a disk, or for the snapshot of a layer. They include the layers below it
+// that no snapshot names, if those have the disk's own writes or no other reader.
+std::vector<LogId> list_charged_log_ids(const Inventory& inventory, const stored::Disk& disk);
+std::vector<LogId> list_charged_log_ids(const Inventory& inventory, const stored::Layer& layer);
+std::vector<LogId> list_charged_log_ids(const Inventory& inventory, const stored::Snapshot& snapshot);
+
+// As of the last replica scan or refresh_used_bytes.
+uint64_t sum_used_bytes(const Inventory& inventory, const std::vector<LogId>& log_ids);
+// Asks one replica of each log. A log keeps its earlier value if that replica does not answer at once.
+Task<> refresh_used_bytes(const TermContext& context, std::vector<LogId> log_ids);
+
+// Returns nullopt without an overcommit limit.
+std::optional<uint64_t> compute_max_provisioned_bytes(const TermContext& context);
+// Fails with kLimitExceeded if the disks may not grow by added_bytes.
+Result<> check_overcommit(const TermContext& context, uint64_t added_bytes);
+
+}  // namespace handoff::controller
