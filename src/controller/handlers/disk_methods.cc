@@ -4,6 +4,7 @@
 #include "controller/state/group_record.h"
 #include "controller/state/host_placement.h"
 #include "controller/state/layouts.h"
+#include "controller/storage/volume_usage.h"
 #include "protocol/guest_identity.h"
 
 namespace handoff::controller {
@@ -26,6 +27,7 @@ v1::Disk describe_disk(const Inventory& inventory, const Disk& disk) {
   v1::Disk description;
   description.set_name(disk.record.name());
   description.set_size(disk.record.volume().size());
+  description.set_used_bytes(sum_used_bytes(inventory, list_charged_log_ids(inventory, disk.record)));
   description.set_serial(wire::make_disk_serial(disk.record.name()));
   description.set_base_image(disk.record.base_image());
   description.set_vm(group.vm().name());
@@ -80,6 +82,7 @@ Result<uint64_t> validate_new_disk(Inventory& inventory, const v1::CreateDiskReq
 Result<> add_disk_records(LeadershipTerm& term, const v1::CreateDiskRequest& request,
                           CommandAttempt& attempt) {
   ASSIGN_OR_RETURN(const uint64_t size, validate_new_disk(term.inventory, request));
+  RETURN_IF_ERROR(check_overcommit(term.context, size));
   stored::Disk record;
   record.set_name(request.name());
   record.set_base_image(request.base_image());
@@ -127,12 +130,14 @@ Result<v1::DiskList> list_disks(LeadershipTerm& term, const v1::ListRequest& req
   return list;
 }
 
-Result<v1::Disk> get_disk(LeadershipTerm& term, const v1::NameRequest& request) {
-  ASSIGN_OR_RETURN(const Disk* const disk, resolve_disk(term.inventory, request.name()));
+Task<Result<v1::Disk>> get_disk(LeadershipTerm& term, const v1::NameRequest& request) {
+  CO_ASSIGN_OR_RETURN(const Disk* disk, resolve_disk(term.inventory, request.name()));
+  co_await refresh_used_bytes(term.context, list_charged_log_ids(term.inventory, disk->record));
+  CO_ASSIGN_OR_RETURN(disk, resolve_disk(term.inventory, request.name()));
   v1::Disk description = describe_disk(term.inventory, *disk);
   *description.mutable_layout() =
       build_group_layout(term.inventory, term.inventory.groups.at(disk->group_id)->record);
-  return description;
+  co_return description;
 }
 
 // The attempts after the first leave the application of the size to the DiskResizer.
@@ -164,6 +169,8 @@ Task<Result<v1::Disk>> resize_disk(LeadershipTerm& term, const v1::ResizeDiskReq
   }
   CO_RETURN_IF_ERROR(
       attempt.check_unclaimed(*group, [](const std::string& scope) { return scope != kPowerButtonScope; }));
+  const uint64_t size = term.inventory.disks.at(request.name()).record.volume().size();
+  CO_RETURN_IF_ERROR(check_overcommit(term.context, request.size() - std::min(request.size(), size)));
   CO_RETURN_IF_ERROR(co_await term.resizer.resize_disk(*group, request.name(), request.size(), attempt));
   co_return describe_disk(term.inventory, term.inventory.disks.at(request.name()));
 }
