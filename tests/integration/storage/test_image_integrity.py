@@ -123,7 +123,7 @@ def test_the_contents_never_select_the_format(cluster, scratch_directory):
     assert "--format raw" in cluster.expect_error("image", "import", "a", path)
 
     cluster.run_json("disk", "create", "data", "--size", "1M")
-    assert "raw" in cluster.expect_error("disk", "export", "data", scratch_directory / "backup.qcow2")
+    assert "raw" in cluster.expect_error("disk", "export", "data", scratch_directory / "backup.vmdk")
 
 
 def test_an_archive_is_refused(cluster, scratch_directory):
