@@ -5,6 +5,7 @@
 #include "base/io/backoff.h"
 #include "controller/drain/drain_order.h"
 #include "controller/drain/drain_report.h"
+#include "controller/state/layer_chain.h"
 #include "controller/state/vm_crashes.h"
 #include "protocol/enum_names.h"
 
@@ -115,7 +116,8 @@ HostDrain::StartResult HostDrain::start_next_migration(TimePoint& wake_time) {
   std::map<std::tuple<int64_t, std::string, std::vector<std::string> >, Error> errors_by_demand;
   for (Group* const candidate : list_candidates()) {
     Group& group = *candidate;
-    if (group.is_busy() || !group.record.opening_host().empty() || !is_movable(group)) {
+    if (group.is_busy() || !group.record.opening_host().empty() || !is_movable(group) ||
+        is_sealing(context_.inventory, group.record)) {
       continue;
     }
     VmAttempts& attempts = attempts_[group.get_name()];

@@ -4,6 +4,7 @@
 #include "base/common/units.h"
 #include "controller/state/group_record.h"
 #include "controller/state/host_placement.h"
+#include "controller/state/layer_chain.h"
 #include "protocol/enum_names.h"
 
 namespace handoff::controller {
@@ -64,6 +65,7 @@ Result<std::shared_ptr<const v1::Migration>> MigrationManager::start_migration(
   if (!inventory_.hosts.at(source_name)->is_reporting()) {
     return make_error(ErrorCode::kFailedPrecondition, "source host {} is not up", source_name);
   }
+  RETURN_IF_ERROR(check_is_not_sealing(inventory_, group));
   ASSIGN_OR_RETURN(const auto destination, inventory_.find_host(prototype.destination_host()));
   RETURN_IF_ERROR(check_destination(*destination, get_migration_demand(inventory_.hosts, group)));
 

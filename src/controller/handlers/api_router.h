@@ -139,6 +139,7 @@ void add_recovery_methods(ApiRouter& router);
 void add_image_methods(ApiRouter& router);
 void add_disk_methods(ApiRouter& router);
 void add_disk_traffic_methods(ApiRouter& router);
+void add_snapshot_methods(ApiRouter& router);
 void add_vm_methods(ApiRouter& router);
 void add_domain_methods(ApiRouter& router);
 void add_migration_methods(ApiRouter& router);

@@ -17,6 +17,11 @@ void visit_unconfirmed_records(const Inventory& inventory, auto visit_record) {
       visit_record("disk", name, inventory.disks.at(name).record.volume().id(), group->record.vm().name());
     }
   }
+  for (const auto& [name, snapshot] : inventory.snapshots) {
+    if (snapshot.record.needs_confirmation()) {
+      visit_record("snapshot", name, snapshot.record.disks(0).layer_id(), snapshot.record.vm());
+    }
+  }
   for (const auto& [name, image] : inventory.images) {
     if (image.record.needs_confirmation() && image.is_complete()) {
       visit_record("image", name, image.record.volume().id(), "");

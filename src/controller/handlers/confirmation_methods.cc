@@ -7,6 +7,7 @@
 #include "controller/state/group_record.h"
 #include "controller/state/layouts.h"
 #include "controller/storage/stored_volumes.h"
+#include "controller/vm/chain_check.h"
 #include "controller/vm/record_check.h"
 
 namespace handoff::controller {
@@ -17,6 +18,7 @@ constexpr size_t kMaxConcurrentCheckCount = 64;
 // What servers and hosts show, collected once for a command.
 struct Evidence {
   LogSearch search;
+  UnrecordedChains chains;
   // The latest creation time in the labels of unrecorded logs, by kind and name.
   std::map<std::pair<std::string, std::string>, int64_t> create_times_ns;
   // The host that owns each group, by group ID.
@@ -39,6 +41,7 @@ Task<> add_domain_volumes(LeadershipTerm& term, Evidence& evidence, GroupId grou
 
 Task<Evidence> collect_evidence(LeadershipTerm& term) {
   Evidence evidence{co_await search_unrecorded_logs(term.context)};
+  evidence.chains = index_unrecorded_chains(evidence.search);
   const auto add_name = [&](const char* kind, const std::string& name, int64_t create_time_ns) {
     int64_t& time_ns = evidence.create_times_ns[{kind, name}];
     time_ns = std::max(time_ns, create_time_ns);
@@ -138,8 +141,10 @@ Task<bool> apply_tombstones(LeadershipTerm& term, Group& group) {
   Inventory& inventory = term.inventory;
   bool has_deleted_disk = false;
   for (const std::string& name : group.record.disks()) {
-    has_deleted_disk |=
-        co_await has_tombstone(term.context, LogId(inventory.disks.at(name).record.volume().log_ids(0)));
+    const stored::Disk& disk = inventory.disks.at(name).record;
+    has_deleted_disk |= co_await has_tombstone(term.context, LogId(disk.volume().log_ids(0)));
+    const Result<> chain = co_await check_disk_chain_is_current(term.context, term.logs, disk);
+    has_deleted_disk |= !chain && chain.error().code == ErrorCode::kNotFound;
   }
   const LogId ownership_log_id{group.record.ownership_log_id()};
   if (!has_deleted_disk &&
@@ -165,12 +170,15 @@ Task<bool> apply_tombstones(LeadershipTerm& term, Group& group) {
   co_return group.is_erased;
 }
 
-// Both return false if they have removed the record instead.
+// These three return false if they have removed the record instead.
 Task<Result<bool>> confirm_group(LeadershipTerm& term, std::shared_ptr<Group> group, const Evidence& evidence,
                                  bool is_forced) {
   const Semaphore::Permit permit = co_await group->mutex.acquire();
   if (group->is_erased || !group->record.needs_confirmation()) {
     co_return !group->is_erased;
+  }
+  for (const std::string& name : group->record.disks()) {
+    CO_RETURN_IF_ERROR(check_has_no_later_volume(evidence.chains, term.inventory.disks.at(name).record));
   }
   if (is_forced && co_await apply_tombstones(term, *group)) {
     co_return false;
@@ -188,8 +196,18 @@ Task<Result<bool>> confirm_group(LeadershipTerm& term, std::shared_ptr<Group> gr
     CO_RETURN_IF_ERROR(co_await check_group_is_current(term, *group, evidence));
   }
   for (const std::string& name : group->record.disks()) {
-    CO_RETURN_IF_ERROR(co_await term.resizer.adopt_stored_size(term.inventory.disks.at(name)));
+    CO_RETURN_IF_ERROR(
+        co_await check_disk_chain_is_current(term.context, term.logs, term.inventory.disks.at(name).record));
   }
+  for (const std::string& name : group->record.disks()) {
+    Disk& disk = term.inventory.disks.at(name);
+    if (disk.record.has_next_volume() && co_await find_successor_id(term.logs, disk.record) != 0) {
+      term.sealer.record_seal(*group, {name});
+    }
+    CO_RETURN_IF_ERROR(co_await term.resizer.adopt_stored_size(disk));
+    confirm_chain(term.inventory, LayerId(disk.record.parent_layer_id()));
+  }
+  erase_incomplete_snapshots(term.inventory, group->record);
   if (const auto owner = evidence.owner_names.find(group->get_id()); owner != evidence.owner_names.end()) {
     group->conflicting_hosts.insert(owner->second);
   }
@@ -206,7 +224,7 @@ Task<Result<bool>> confirm_image(LeadershipTerm& term, stored::Image record, con
     co_return false;
   }
   Image& image = entry->second;
-  if (is_deleted && is_forced && image.clone_names.empty()) {
+  if (is_deleted && is_forced && !image.is_referenced()) {
     term.images.delete_image(record.name());
     co_return false;
   }
@@ -219,6 +237,36 @@ Task<Result<bool>> confirm_image(LeadershipTerm& term, stored::Image record, con
     CO_RETURN_IF_ERROR(check_name_is_current(evidence, "image", record.name(), record.create_time_ns()));
   }
   term.inventory.edit_record(image)->clear_needs_confirmation();
+  co_return true;
+}
+
+Task<Result<bool>> confirm_snapshot(LeadershipTerm& term, stored::Snapshot record, const Evidence& evidence,
+                                    bool is_forced) {
+  Inventory& inventory = term.inventory;
+  Result<> is_current;
+  for (const stored::SnapshotDisk& disk : record.disks()) {
+    if (is_current) {
+      is_current = co_await check_chain_is_current(term.context, term.logs, LayerId(disk.layer_id()));
+    }
+    if (is_current && !is_forced) {
+      is_current = check_has_no_unrecorded_child(evidence.chains, LayerId(disk.layer_id()));
+    }
+  }
+  const auto entry = inventory.snapshots.find(record.name());
+  if (entry == inventory.snapshots.end() || entry->second.record.command_id() != record.command_id()) {
+    co_return false;
+  }
+  // The outcome of its command is lost.
+  if (!is_complete(inventory, record) ||
+      (is_forced && !is_current && is_current.error().code == ErrorCode::kNotFound)) {
+    inventory.erase_snapshot(record.name());
+    co_return false;
+  }
+  CO_RETURN_IF_ERROR(is_current);
+  for (const stored::SnapshotDisk& disk : record.disks()) {
+    confirm_chain(inventory, LayerId(disk.layer_id()));
+  }
+  inventory.edit_record(entry->second)->clear_needs_confirmation();
   co_return true;
 }
 
@@ -249,8 +297,9 @@ Task<Result<v1::RecordConfirmation>> confirm_records(LeadershipTerm& term,
                          "a confirmation needs `name`, or `all` without `force`");
   }
   if (!request.all() && !inventory.vms.contains(name) && !inventory.disks.contains(name) &&
-      !inventory.images.contains(name)) {
-    co_return make_error(ErrorCode::kNotFound, "no vm, disk or image has the name {}", quote_text(name));
+      !inventory.images.contains(name) && !inventory.snapshots.contains(name)) {
+    co_return make_error(ErrorCode::kNotFound, "no vm, disk, snapshot or image has the name {}",
+                         quote_text(name));
   }
   std::vector<GroupId> group_ids;
   for (const auto& [group_id, group] : inventory.groups) {
@@ -265,11 +314,21 @@ Task<Result<v1::RecordConfirmation>> confirm_records(LeadershipTerm& term,
       images.push_back(image.record);
     }
   }
+  std::vector<stored::Snapshot> snapshots;
+  for (const auto& [snapshot_name, snapshot] : inventory.snapshots) {
+    if (snapshot.record.needs_confirmation() && (request.all() || snapshot_name == name)) {
+      snapshots.push_back(snapshot.record);
+    }
+  }
   v1::RecordConfirmation confirmation;
-  if (group_ids.empty() && images.empty()) {
+  if (group_ids.empty() && images.empty() && snapshots.empty()) {
     co_return confirmation;
   }
   const Evidence evidence = co_await collect_evidence(term);
+  for (const stored::Snapshot& snapshot : snapshots) {
+    add_outcome(confirmation, "snapshot", snapshot.name(),
+                co_await confirm_snapshot(term, snapshot, evidence, request.force()));
+  }
   co_await run_for_each(std::move(group_ids), kMaxConcurrentCheckCount, [&](GroupId group_id) -> Task<> {
     if (const auto group = inventory.find_group(group_id)) {
       const Result<bool> outcome = co_await confirm_group(term, *group, evidence, request.force());

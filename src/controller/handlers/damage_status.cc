@@ -1,5 +1,7 @@
 #include "controller/handlers/damage_status.h"
 
+#include "controller/state/layer_chain.h"
+
 namespace handoff::controller {
 namespace {
 
@@ -33,6 +35,10 @@ void add_damage_status(const Inventory& inventory, v1::ClusterStatus& status) {
           "verify'");
     } else if (log.has_group_id()) {
       warnings.insert("the replicas of an ownership log differ; run 'handoff storage verify'");
+    } else if (log.has_layer_id()) {
+      warnings.insert(
+          fmt::format("a layer of {} has sectors that could not be repaired; run 'handoff storage verify'",
+                      describe_reader(inventory, LayerId(log.layer_id()))));
     } else {
       warnings.insert(fmt::format(
           "{0} {1} has sectors that could not be repaired; run 'handoff storage verify --{0} {1}'",
@@ -51,11 +57,13 @@ void add_damage_status(const Inventory& inventory, v1::ClusterStatus& status) {
             "the catalog lacks transactions that {} has saved in the files lost-writes-{}-*; check the "
             "objects of the last commands, run 'handoff storage verify', then move or delete the files",
             server.get_name(), log_id));
-      } else if (log->second.record.has_disk()) {
+      } else if (const stored::Log& record = log->second.record; record.has_disk() || record.has_layer_id()) {
         warnings.insert(fmt::format(
-            "disk {} lacks writes that {} has saved in the files lost-writes-{}-*; check the disk, then move "
+            "{} lacks writes that {} has saved in the files lost-writes-{}-*; check the disk, then move "
             "or delete them",
-            log->second.record.disk(), server.get_name(), log_id));
+            record.has_disk() ? "disk " + record.disk()
+                              : describe_reader(inventory, LayerId(record.layer_id())),
+            server.get_name(), log_id));
       }
     }
   }

@@ -3,6 +3,7 @@
 #include "controller/handlers/handler_support.h"
 #include "controller/state/group_record.h"
 #include "controller/state/host_placement.h"
+#include "controller/state/layer_chain.h"
 #include "controller/state/layouts.h"
 #include "controller/storage/volume_usage.h"
 #include "protocol/guest_identity.h"
@@ -29,7 +30,13 @@ v1::Disk describe_disk(const Inventory& inventory, const Disk& disk) {
   description.set_size(disk.record.volume().size());
   description.set_used_bytes(sum_used_bytes(inventory, list_charged_log_ids(inventory, disk.record)));
   description.set_serial(wire::make_disk_serial(disk.record.name()));
-  description.set_base_image(disk.record.base_image());
+  description.set_base_image(find_base_image(inventory, disk.record));
+  for (const Layer* layer : list_chain(inventory, disk.record)) {
+    description.set_layer_count(description.layer_count() + 1);
+    if (description.parent_snapshot().empty() && layer->is_sealed()) {
+      description.set_parent_snapshot(inventory.get_references(layer->get_id()).snapshot_name);
+    }
+  }
   description.set_vm(group.vm().name());
   description.set_create_time_ns(disk.record.create_time_ns());
   description.set_needs_confirmation(group.needs_confirmation());
@@ -59,49 +66,45 @@ Result<> validate_disk_size(uint64_t size) {
   return {};
 }
 
-Result<uint64_t> validate_new_disk(Inventory& inventory, const v1::CreateDiskRequest& request) {
+Result<> record_new_disk(LeadershipTerm& term, const v1::CreateDiskRequest& request,
+                         CommandAttempt& attempt) {
+  Inventory& inventory = term.inventory;
   RETURN_IF_ERROR(validate_name("disk", request.name()));
   if (inventory.disks.contains(request.name())) {
     return make_error(ErrorCode::kAlreadyExists, "disk {} already exists", request.name());
   }
+  if (!request.base_image().empty() && !request.snapshot().empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "a disk cannot have both `base_image` and `snapshot`");
+  }
+  ChainParent parent{.image_name = request.base_image()};
   uint64_t base_size = 0;
   if (!request.base_image().empty()) {
     ASSIGN_OR_RETURN(const Image* const image, resolve_image(inventory, request.base_image()));
     base_size = image->record.volume().size();
+  } else if (!request.snapshot().empty()) {
+    ASSIGN_OR_RETURN(const Layer* const layer, resolve_snapshot_layer(inventory, request.snapshot()));
+    parent.layer_id = layer->get_id();
+    base_size = layer->record.volume().size();
   }
   const uint64_t size = request.size() == 0 ? base_size : request.size();
   RETURN_IF_ERROR(validate_disk_size(size));
   if (size < base_size) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "disk {} would be smaller than its base image {}: size={} base_size={}", request.name(),
-                      request.base_image(), size, base_size);
+    return make_error(
+        ErrorCode::kInvalidArgument, "disk {} would be smaller than its {}: size={} base_size={}",
+        request.name(),
+        parent.layer_id != 0 ? "snapshot " + request.snapshot() : "base image " + request.base_image(), size,
+        base_size);
   }
-  return size;
-}
-
-Result<> add_disk_records(LeadershipTerm& term, const v1::CreateDiskRequest& request,
-                          CommandAttempt& attempt) {
-  ASSIGN_OR_RETURN(const uint64_t size, validate_new_disk(term.inventory, request));
-  RETURN_IF_ERROR(check_overcommit(term.context, size));
-  stored::Disk record;
-  record.set_name(request.name());
-  record.set_base_image(request.base_image());
-  record.set_create_time_ns(term.context.get_wall_time_ns());
-  const auto batch = term.inventory.begin_batch();
-  stored::Log prototype;
-  prototype.set_disk(request.name());
-  ASSIGN_OR_RETURN(*record.mutable_volume(),
-                   term.logs.allocate_volume(prototype, size, kDiskSegmentSize, wire::kMaxLogsPerDisk));
-  term.inventory.add_disk(record);
-  term.groups.add_standalone_group(request.name());
-  attempt.claim_group(**term.inventory.find_disk_group(request.name()), kExistenceScope);
+  const auto batch = inventory.begin_batch();
+  ASSIGN_OR_RETURN(const Disk* const disk, add_disk_records(term, request.name(), size, parent));
+  attempt.claim_group(*inventory.groups.at(disk->group_id), kExistenceScope);
   return {};
 }
 
 Task<Result<v1::Disk>> create_disk_and_logs(LeadershipTerm& term, const v1::CreateDiskRequest& request,
                                             CommandAttempt& attempt) {
   if (!attempt.is_continuation()) {
-    CO_RETURN_IF_ERROR(add_disk_records(term, request, attempt));
+    CO_RETURN_IF_ERROR(record_new_disk(term, request, attempt));
   }
   CO_ASSIGN_OR_RETURN(
       const GroupLock group,
@@ -144,7 +147,7 @@ Task<Result<v1::Disk>> get_disk(LeadershipTerm& term, const v1::NameRequest& req
 Result<v1::Disk> check_resize_has_ended(const LeadershipTerm& term, const std::string& name,
                                         const CommandAttempt& attempt) {
   const Disk* const disk = term.inventory.find_disk(name).value_or(nullptr);
-  if (disk == nullptr || disk->record.volume().id() != attempt.get_claim().volume_id()) {
+  if (disk == nullptr || get_disk_id(disk->record) != attempt.get_claim().volume_id()) {
     return make_error(ErrorCode::kNotFound, "disk {} was deleted during its resize", name);
   }
   if (disk->record.is_resizing()) {
@@ -163,10 +166,7 @@ Task<Result<v1::Disk>> resize_disk(LeadershipTerm& term, const v1::ResizeDiskReq
   CO_ASSIGN_OR_RETURN(
       const GroupLock group,
       co_await term.groups.lock_group(term.inventory.find_disk_group(request.name()), kLockTimeout));
-  if (!contains_value(group->record.disks(), request.name())) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "a concurrent command removed disk {} from vm {}",
-                         request.name(), group->get_name());
-  }
+  CO_RETURN_IF_ERROR(check_group_has_disk(*group, request.name()));
   CO_RETURN_IF_ERROR(
       attempt.check_unclaimed(*group, [](const std::string& scope) { return scope != kPowerButtonScope; }));
   const uint64_t size = term.inventory.disks.at(request.name()).record.volume().size();
@@ -194,6 +194,7 @@ Task<Result<wire::OpenMode>> select_attach_mode(LeadershipTerm& term, Group& gro
       request.host() != record.opening_host()) {
     CO_RETURN_IF_ERROR(check_limit("incoming_export_count", record.incoming_size() + 1,
                                    kMaxIncomingExportCount, ErrorCode::kLimitExceeded));
+    CO_RETURN_IF_ERROR(check_is_not_sealing(term.inventory, group));
     co_return wire::OPEN_MODE_INCOMING;
   }
   if (is_attached(record)) {

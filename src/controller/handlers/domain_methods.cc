@@ -4,6 +4,7 @@
 #include "base/common/names.h"
 #include "controller/handlers/vm_lifecycle.h"
 #include "controller/state/group_record.h"
+#include "controller/state/layer_chain.h"
 #include "protocol/limits.h"
 
 namespace handoff::controller {
@@ -72,6 +73,7 @@ Task<Result<GroupLock>> lock_for_disk_change(LeadershipTerm& term, const v1::VmD
     CO_RETURN_IF_ERROR(attempt.check_unclaimed(*group, [&](const std::string& scope) {
       return scope != kPowerButtonScope && scope != format_disk_scope(request.disk());
     }));
+    CO_RETURN_IF_ERROR(check_is_not_sealing(term.inventory, *group));
   }
   co_return std::move(group);
 }
@@ -130,6 +132,10 @@ Task<Result<>> move_disk_into_group(LeadershipTerm& term, Group& group, std::str
   CO_ASSIGN_OR_RETURN(const GroupLock standalone,
                       co_await lock_standalone_disk(term, disk_name, kShortLockTimeout));
   CO_RETURN_IF_ERROR(co_await check_disk_is_detached(term, attempt, *standalone));
+  CO_RETURN_IF_ERROR(check_is_not_sealing(term.inventory, *standalone));
+  if (standalone->demand.has_layers) {
+    CO_RETURN_IF_ERROR(check_hosts_support_layers(term.inventory, group));
+  }
   co_return co_await term.groups.add_disk(group, *standalone, [&] {
     claim_disk(attempt, group, disk_name);
     attempt.claim_volume(VolumeId(term.inventory.disks.at(disk_name).record.volume().id()));

@@ -72,6 +72,7 @@ Task<Result<>> ExportSource::select_stored_volume() {
   CO_ASSIGN_OR_RETURN(StoredVolume stored,
                       co_await find_stored_volume(term_.context, VolumeId(request_.volume_id())));
   layout_ = std::move(stored.layout);
+  pin_ = std::move(stored.pin);
   std::vector<wire::VolumeLayout*> volumes{layout_.mutable_overlay()};
   for (wire::VolumeLayout& layer : *layout_.mutable_layers()) {
     volumes.push_back(&layer);

@@ -3,7 +3,11 @@
 #include <charconv>
 
 #include "base/common/names.h"
+#include "controller/placement/replica_placement.h"
 #include "controller/state/confirmation.h"
+#include "controller/state/group_record.h"
+#include "controller/state/layer_chain.h"
+#include "controller/storage/volume_usage.h"
 
 namespace handoff::controller {
 
@@ -37,15 +41,35 @@ std::string describe_log(const Inventory& inventory, const stored::Log& log) {
   if (const auto group = inventory.find_group(GroupId(log.group_id()))) {
     return fmt::format("ownership log {} of {} {}", log.id(), (*group)->get_kind(), (*group)->get_name());
   }
+  if (log.has_layer_id()) {
+    return fmt::format("log {} of a layer of {}", log.id(),
+                       describe_reader(inventory, LayerId(log.layer_id())));
+  }
   return fmt::format("log {} of {}", log.id(),
                      log.has_image() ? "image " + log.image() : "disk " + log.disk());
+}
+
+Result<Disk*> add_disk_records(LeadershipTerm& term, const std::string& name, uint64_t size,
+                               const ChainParent& parent) {
+  RETURN_IF_ERROR(check_overcommit(term.context, size));
+  stored::Disk record;
+  record.set_name(name);
+  set_chain_parent(record, parent);
+  record.set_create_time_ns(term.context.get_wall_time_ns());
+  stored::Log prototype;
+  prototype.set_disk(name);
+  ASSIGN_OR_RETURN(*record.mutable_volume(),
+                   term.logs.allocate_volume(prototype, size, kDiskSegmentSize, wire::kMaxLogsPerDisk));
+  term.inventory.add_disk(std::move(record));
+  term.groups.add_standalone_group(name);
+  return term.inventory.find_disk(name);
 }
 
 void erase_disk(LeadershipTerm& term, Group& group) {
   const auto batch = term.inventory.begin_batch();
   term.logs.delete_log(LogId(group.record.ownership_log_id()));
-  term.logs.delete_reserved_logs(term.inventory.disks.at(group.get_name()));
-  term.logs.delete_volume(term.inventory.disks.at(group.get_name()).record.volume());
+  term.logs.delete_disk_logs(term.inventory.disks.at(group.get_name()));
+  erase_incomplete_snapshots(term.inventory, group.record);
   term.inventory.erase_disk(group.get_name());
   term.inventory.erase_group(group);
 }
@@ -72,6 +96,22 @@ Task<Result<GroupLock>> lock_for_command(LeadershipTerm& term, const CommandAtte
   Result<GroupLock> lock = co_await acquisition;
   CO_RETURN_IF_ERROR(attempt.check_not_overridden());
   co_return attempt.reject_unless_continuation(std::move(lock));
+}
+
+Result<> check_group_has_disk(const Group& group, const std::string& disk_name) {
+  if (!contains_value(group.record.disks(), disk_name)) {
+    return make_error(ErrorCode::kFailedPrecondition, "a concurrent command removed disk {} from vm {}",
+                      disk_name, group.get_name());
+  }
+  return {};
+}
+
+Result<> check_vm_is_stopped(const Group& group, const std::string& disk_name) {
+  if (group.record.has_vm() && (group.record.should_run() || is_attached(group.record))) {
+    return make_error(ErrorCode::kFailedPrecondition, "disk {} belongs to vm {}; stop the vm first",
+                      disk_name, group.get_name());
+  }
+  return {};
 }
 
 Result<std::shared_ptr<Group>> find_standalone_disk(LeadershipTerm& term, const std::string& disk_name) {

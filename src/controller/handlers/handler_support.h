@@ -57,6 +57,10 @@ Result<> check_host_filter(const LeadershipTerm& term, const auto& request) {
 v1::Disk describe_disk(const Inventory& inventory, const Disk& disk);
 std::string describe_log(const Inventory& inventory, const stored::Log& log);
 
+// Adds the records of a standalone disk and of its logs, which are not created yet.
+// Precondition: the caller is inside a batch, and no disk has the name.
+Result<Disk*> add_disk_records(LeadershipTerm& term, const std::string& name, uint64_t size,
+                               const ChainParent& parent);
 // Erases the records of a standalone disk, and starts to delete its logs.
 void erase_disk(LeadershipTerm& term, Group& group);
 
@@ -69,6 +73,11 @@ Result<Image*> resolve_image(Inventory& inventory, const std::string& name);
 Task<Result<GroupLock>> lock_for_command(LeadershipTerm& term, const CommandAttempt& attempt,
                                          Result<std::shared_ptr<Group>> named,
                                          std::optional<Duration> timeout = std::nullopt);
+
+// For a group that was found by the disk's name before its lock was acquired.
+Result<> check_group_has_disk(const Group& group, const std::string& disk_name);
+// Succeeds for a standalone disk.
+Result<> check_vm_is_stopped(const Group& group, const std::string& disk_name);
 
 // Both fail if the disk belongs to a VM.
 Result<std::shared_ptr<Group>> find_standalone_disk(LeadershipTerm& term, const std::string& disk_name);

@@ -1,18 +1,18 @@
 #include "controller/handlers/export_source.h"
 #include "controller/handlers/handler_support.h"
-#include "controller/state/group_record.h"
+#include "controller/state/layer_chain.h"
 
 namespace handoff::controller {
 namespace {
 
 constexpr Duration kProgressInterval = 200ms;
 
-v1::Image describe_image(const Image& image) {
+v1::Image describe_image(const Inventory& inventory, const Image& image) {
   v1::Image description;
   description.set_name(image.record.name());
   description.set_size(image.record.volume().size());
   description.set_data_bytes(image.record.data_bytes());
-  description.set_clone_count(image.clone_names.size());
+  description.set_clone_count(list_image_readers(inventory, image).disk_names.size());
   description.set_create_time_ns(image.record.create_time_ns());
   description.set_needs_confirmation(image.record.needs_confirmation());
   return description;
@@ -34,7 +34,7 @@ Task<Result<std::optional<v1::DataChunk>>> read_chunk(ApiStream& stream) {
 Task<Result<std::string>> receive_image(LeadershipTerm& term, ApiStream& stream, v1::ImageHeader header) {
   CO_RETURN_IF_ERROR(
       co_await term.images.import_image(header, std::bind_front(read_chunk, std::ref(stream))));
-  co_return describe_image(term.inventory.images.at(header.name())).SerializeAsString();
+  co_return describe_image(term.inventory, term.inventory.images.at(header.name())).SerializeAsString();
 }
 
 // Runs the only attempt of a command that needs its client, and sends the outcome.
@@ -74,20 +74,20 @@ Result<const Image*> find_imported_image(const LeadershipTerm& term, const Comma
 
 Task<Result<std::string>> resume_import(LeadershipTerm& term, CommandAttempt& attempt) {
   CO_ASSIGN_OR_RETURN(const Image* const image, find_imported_image(term, attempt));
-  co_return describe_image(*image).SerializeAsString();
+  co_return describe_image(term.inventory, *image).SerializeAsString();
 }
 
 Result<v1::ImageList> list_images(LeadershipTerm& term, const v1::ListRequest& request) {
   v1::ImageList list;
   fill_page(term.inventory.images, request.page_token(), list, [&](const Image& image) {
-    return image.is_complete() ? &(*list.add_images() = describe_image(image)) : nullptr;
+    return image.is_complete() ? &(*list.add_images() = describe_image(term.inventory, image)) : nullptr;
   });
   return list;
 }
 
 Result<v1::Image> get_image(LeadershipTerm& term, const v1::NameRequest& request) {
   ASSIGN_OR_RETURN(const Image* const image, resolve_image(term.inventory, request.name()));
-  return describe_image(*image);
+  return describe_image(term.inventory, *image);
 }
 
 Result<wire::Empty> delete_image(LeadershipTerm& term, const v1::NameRequest& request) {
@@ -95,6 +95,11 @@ Result<wire::Empty> delete_image(LeadershipTerm& term, const v1::NameRequest& re
   if (!image->clone_names.empty()) {
     return make_error(ErrorCode::kFailedPrecondition, "image {} is the base of disk {}: clone_count={}",
                       request.name(), *image->clone_names.begin(), image->clone_names.size());
+  }
+  if (!image->layer_ids.empty()) {
+    return make_error(ErrorCode::kFailedPrecondition, "image {} is the base of {}: clone_count={}",
+                      request.name(), describe_reader(term.inventory, *image->layer_ids.begin()),
+                      list_image_readers(term.inventory, *image).disk_names.size());
   }
   term.images.delete_image(request.name());
   return wire::Empty();
@@ -117,19 +122,16 @@ Task<Result<>> check_source_is_detached(LeadershipTerm& term, std::string disk_n
   CO_ASSIGN_OR_RETURN(
       const GroupLock group,
       co_await term.groups.lock_group(term.inventory.find_disk_group(disk_name), kShortLockTimeout));
-  if (group->record.has_vm() && (group->record.should_run() || is_attached(group->record))) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "disk {} belongs to vm {}; stop the vm first",
-                         disk_name, group->get_name());
-  }
+  CO_RETURN_IF_ERROR(check_vm_is_stopped(*group, disk_name));
   co_return co_await check_disk_is_detached(term, *group);
 }
 
-std::string serialize_final_progress(const Image& image) {
+std::string serialize_final_progress(const LeadershipTerm& term, const Image& image) {
   v1::CreateImageProgress progress;
   progress.set_size(image.record.volume().size());
   progress.set_offset(progress.size());
   progress.set_data_bytes(image.record.data_bytes());
-  *progress.mutable_image() = describe_image(image);
+  *progress.mutable_image() = describe_image(term.inventory, image);
   return progress.SerializeAsString();
 }
 
@@ -159,7 +161,7 @@ Task<Result<std::string>> copy_disk(LeadershipTerm& term, ApiStream& stream, v1:
     co_return std::move(chunk);
   };
   CO_RETURN_IF_ERROR(co_await term.images.import_image(header, read_and_report));
-  co_return serialize_final_progress(term.inventory.images.at(request.name()));
+  co_return serialize_final_progress(term, term.inventory.images.at(request.name()));
 }
 
 Task<Result<>> create_image(LeadershipTerm& term, ApiStream& stream) {
@@ -171,7 +173,7 @@ Task<Result<>> create_image(LeadershipTerm& term, ApiStream& stream) {
 
 Task<Result<std::string>> resume_image_creation(LeadershipTerm& term, CommandAttempt& attempt) {
   CO_ASSIGN_OR_RETURN(const Image* const image, find_imported_image(term, attempt));
-  co_return serialize_final_progress(*image);
+  co_return serialize_final_progress(term, *image);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "base/io/combinators.h"
 #include "controller/handlers/catalog_methods.h"
 #include "controller/handlers/handler_support.h"
+#include "controller/state/layer_chain.h"
 #include "controller/storage/catalog_recovery.h"
 
 namespace handoff::controller {
@@ -22,8 +23,8 @@ Result<std::vector<LogId>> list_covered_logs(Inventory& inventory, const v1::Rec
   std::set<std::string> image_names{request.image()};
   if (!request.disk().empty()) {
     ASSIGN_OR_RETURN(const Disk* const disk, inventory.find_disk(request.disk()));
-    std::ranges::copy(decode_ids<LogId>(disk->record.volume().log_ids()), std::back_inserter(log_ids));
-    image_names.insert(disk->record.base_image());
+    log_ids = list_chain_log_ids(inventory, disk->record);
+    image_names.insert(find_base_image(inventory, disk->record));
     if (const auto group = inventory.find_group(disk->group_id)) {
       log_ids.push_back(LogId((*group)->record.ownership_log_id()));
     }

@@ -1,4 +1,5 @@
 #include "controller/handlers/handler_support.h"
+#include "controller/state/layer_chain.h"
 #include "controller/state/layouts.h"
 #include "controller/storage/storage_reach.h"
 #include "replication/repair/repair.h"
@@ -181,16 +182,13 @@ Task<Result<v1::RebalancePlan>> rebalance_storage(LeadershipTerm& term, const wi
 Result<std::vector<LogId>> list_logs_to_verify(Inventory& inventory,
                                                const v1::VerifyStorageRequest& request) {
   std::vector<LogId> log_ids;
-  const auto add_volume = [&](const stored::Volume& volume) {
-    std::ranges::copy(decode_ids<LogId>(volume.log_ids()), std::back_inserter(log_ids));
-  };
   if (!request.disk().empty()) {
     ASSIGN_OR_RETURN(const Disk* const disk, inventory.find_disk(request.disk()));
-    add_volume(disk->record.volume());
+    log_ids = list_chain_log_ids(inventory, disk->record);
   }
   if (!request.image().empty()) {
     ASSIGN_OR_RETURN(const Image* const image, inventory.find_image(request.image()));
-    add_volume(image->record.volume());
+    std::ranges::copy(decode_ids<LogId>(image->record.volume().log_ids()), std::back_inserter(log_ids));
   }
   if (log_ids.empty()) {
     for (const auto& [log_id, log] : inventory.logs) {

@@ -3,6 +3,7 @@
 #include "base/common/log.h"
 #include "base/io/combinators.h"
 #include "controller/handlers/handler_support.h"
+#include "controller/state/layer_chain.h"
 
 namespace handoff::controller {
 namespace {
@@ -15,30 +16,33 @@ std::set<uint64_t> expand_id(const UnrecordedLogs& logs, uint64_t id) {
   std::set<uint64_t> ids{id};
   for (const auto& [log_id, log] : logs) {
     const stored::LogLabel& label = log.label;
-    const stored::Volume& volume = label.has_image() ? label.image().volume() : label.disk().volume();
+    const stored::Volume& volume = get_labeled_volume(label);
     if (label.has_group() && (id == log_id || id == label.group().id())) {
       ids.insert({log_id, label.group().id()});
-    } else if (id == volume.id() || contains_value(volume.log_ids(), id)) {
+    } else if (id == get_labeled_id(label) || contains_value(volume.log_ids(), id)) {
       ids.insert(volume.log_ids().begin(), volume.log_ids().end());
     }
   }
   return ids;
 }
 
-// The deletion of an image would also destroy its clones, which `ids` do not select.
+// The deletion of an image or a layer would also destroy the volumes above it, which `ids` do not select.
 Result<> check_has_no_clone(const UnrecordedLogs& logs, const std::set<uint64_t>& ids) {
-  std::set<uint64_t> image_ids;
+  std::set<uint64_t> volume_ids;
   for (const auto& [log_id, log] : logs) {
-    if (log.label.has_image() && ids.contains(log_id)) {
-      image_ids.insert(log.label.image().volume().id());
+    if (get_labeled_id(log.label) != 0 && ids.contains(log_id)) {
+      volume_ids.insert(get_labeled_id(log.label));
     }
   }
   for (const auto& [log_id, log] : logs) {
     const stored::LogLabel& label = log.label;
-    if (label.has_disk() && !label.volume_ids().empty() && image_ids.contains(label.volume_ids(0))) {
+    const bool is_on_image = !label.has_group() && !label.volume_ids().empty();
+    if (volume_ids.contains(is_on_image ? label.volume_ids(0) : uint64_t{get_labeled_parent_id(label)})) {
       return make_error(ErrorCode::kFailedPrecondition,
-                        "the image is the base of disk {}; export and delete that first: volume_id={:016x}",
-                        label.disk().name(), label.disk().volume().id());
+                        "the {} is the base of disk {}; export and delete that first: volume_id={:016x}",
+                        is_on_image ? "image" : "layer",
+                        label.has_layer() ? label.layer().disk() : label.disk().name(),
+                        uint64_t{get_labeled_id(label)});
     }
   }
   return {};
@@ -64,7 +68,7 @@ bool can_flush(const LogSearch& search, GroupId group_id) {
   }
   return std::ranges::all_of(search.logs | std::views::values, [&](const UnrecordedLog& log) {
     const stored::Volume& volume = log.label.disk().volume();
-    return !contains_value(ownership_log->second.label.volume_ids(), volume.id()) ||
+    return !contains_value(ownership_log->second.label.volume_ids(), get_disk_id(log.label.disk())) ||
            std::ranges::all_of(volume.log_ids(), has_quorum);
   });
 }

@@ -41,9 +41,22 @@ Task<std::vector<Mutation>> mark_records_as_unconfirmed(const RecordMap& records
     image.set_needs_confirmation(true);
     return true;
   });
-  co_await change_records<stored::Log>(records, mutations, [](stored::Log& log) {
-    forget_known_end(log);
+  co_await change_records<stored::Snapshot>(records, mutations, [](stored::Snapshot& snapshot) {
+    snapshot.set_needs_confirmation(true);
     return true;
+  });
+  // A layer that was being written may be in use by now, so its logs become unrecorded instead of deleted.
+  std::set<uint64_t> unwritten_layer_ids;
+  co_await change_records<stored::Layer>(records, mutations, [&](stored::Layer& layer) {
+    layer.set_needs_confirmation(true);
+    if (layer.volume().sealed_positions().empty() && !layer.is_sealing()) {
+      unwritten_layer_ids.insert(layer.id());
+    }
+    return !unwritten_layer_ids.contains(layer.id());
+  });
+  co_await change_records<stored::Log>(records, mutations, [&](stored::Log& log) {
+    forget_known_end(log);
+    return !unwritten_layer_ids.contains(log.layer_id());
   });
   // These may have ended, and later commands may have reversed them.
   co_await change_records<v1::Migration>(records, mutations, std::not_fn(is_pending));

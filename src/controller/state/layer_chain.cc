@@ -34,6 +34,12 @@ std::shared_ptr<void> share_pin(std::weak_ptr<void>& pin) {
   return shared;
 }
 
+void erase_snapshot_of_layer(Inventory& inventory, LayerId layer_id) {
+  if (const std::string name = inventory.get_references(layer_id).snapshot_name; !name.empty()) {
+    inventory.erase_snapshot(name);
+  }
+}
+
 }  // namespace
 
 // The bound ends the cycle of a damaged record, which Inventory::finish_loading then reports.
@@ -88,6 +94,63 @@ Result<> check_is_not_sealing(const Inventory& inventory, const Group& group) {
         "the creation or deletion of a snapshot is still switching {} {} to new logs; repeat the "
         "command later",
         group.get_kind(), group.get_name());
+  }
+  return {};
+}
+
+void record_sealed_positions(Inventory& inventory, const wire::GroupLayout& layout) {
+  if (std::ranges::all_of(layout.disks(),
+                          [](const wire::DiskLayout& disk) { return disk.layers().empty(); })) {
+    return;
+  }
+  const auto batch = inventory.begin_batch();
+  for (const wire::DiskLayout& disk : layout.disks()) {
+    const auto entry = inventory.layers.find(LayerId(disk.layers().empty() ? 0 : disk.layers(0).volume_id()));
+    if (entry == inventory.layers.end() || !entry->second.record.is_sealing()) {
+      continue;
+    }
+    const wire::VolumeLayout& sealed = disk.layers(0);
+    if (sealed.is_sealing() ||
+        sealed.sealed_positions_size() != entry->second.record.volume().log_ids_size()) {
+      continue;
+    }
+    if (sealed.is_sealed_after_takeover()) {
+      erase_snapshot_of_layer(inventory, entry->first);
+    }
+    const auto record = inventory.edit_record(entry->second);
+    *record->mutable_volume()->mutable_sealed_positions() = sealed.sealed_positions();
+    record->clear_is_sealing();
+    record->clear_is_resized();
+  }
+}
+
+void erase_incomplete_snapshots(Inventory& inventory, const stored::Group& group) {
+  for (const std::string& name : group.disks()) {
+    if (const Layer* layer = find_sealing_layer(inventory, inventory.disks.at(name).record)) {
+      erase_snapshot_of_layer(inventory, layer->get_id());
+    }
+  }
+}
+
+Result<> check_hosts_support_layers(const Inventory& inventory, const Group& group) {
+  for (const std::string& name : group.hosts) {
+    if (const Host& host = *inventory.hosts.at(name); !host.supports_layers()) {
+      return make_error(ErrorCode::kFailedPrecondition, "{} {} is on host {}, which {}", group.get_kind(),
+                        group.get_name(), name,
+                        host.is_reporting() ? "runs version 0.2.0; upgrade it first" : "does not report");
+    }
+  }
+  return {};
+}
+
+Result<> check_has_no_incoming_export(const Group& group) {
+  const stored::Group& record = group.record;
+  if (!record.incoming().empty() || !record.unanswered_incoming_hosts().empty()) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "{} {} has an incoming export on host {}; transfer the disk or detach that export first",
+        group.get_kind(), group.get_name(),
+        record.incoming().empty() ? record.unanswered_incoming_hosts(0) : record.incoming(0).host());
   }
   return {};
 }
@@ -165,13 +228,18 @@ Result<const Layer*> resolve_snapshot_layer(const Inventory& inventory, const st
   return &inventory.layers.at(LayerId(disk->layer_id()));
 }
 
-ChainPin pin_chain(const Inventory& inventory, LayerId layer_id) {
+ChainPin pin_layers(const Inventory& inventory, LayerId layer_id) {
   ChainPin pin;
   for (const Layer* layer : list_chain(inventory, layer_id)) {
     pin.push_back(share_pin(layer->chain_pin));
-    if (layer->get_id() == layer_id) {
-      pin.push_back(share_pin(layer->snapshot_pin));
-    }
+  }
+  return pin;
+}
+
+ChainPin pin_chain(const Inventory& inventory, LayerId layer_id) {
+  ChainPin pin = pin_layers(inventory, layer_id);
+  if (!pin.empty()) {
+    pin.push_back(share_pin(inventory.layers.at(layer_id).snapshot_pin));
   }
   return pin;
 }

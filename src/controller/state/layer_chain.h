@@ -31,8 +31,21 @@ const Layer* find_sealing_layer(const Inventory& inventory, const stored::Disk& 
 bool is_sealing(const Inventory& inventory, const stored::Group& group);
 // Fails while is_sealing holds.
 Result<> check_is_not_sealing(const Inventory& inventory, const Group& group);
+// `layout` is that of a holder after its acquisition. An incomplete snapshot is erased if one of its layers
+// was sealed in a takeover.
+void record_sealed_positions(Inventory& inventory, const wire::GroupLayout& layout);
+// For a group whose unflushed writes may be lost. The layers are still sealed later.
+void erase_incomplete_snapshots(Inventory& inventory, const stored::Group& group);
+// Fails if a host that has the group would ignore layers.
+Result<> check_hosts_support_layers(const Inventory& inventory, const Group& group);
+// Such an export cannot follow a change of the disk's logs.
+Result<> check_has_no_incoming_export(const Group& group);
 // Returns the disk whose owner may append to the log, or nullptr.
 const Disk* find_owning_disk(const Inventory& inventory, const stored::Log& log);
+
+inline bool is_flattening(const stored::ReplacedChain& replaced) {
+  return replaced.log_ids().empty() && get_chain_parent(replaced) != ChainParent();
+}
 
 // What reads a layer, directly or through other layers.
 struct LayerReaders {
@@ -56,7 +69,8 @@ Result<const Layer*> resolve_snapshot_layer(const Inventory& inventory, const st
 // While it exists, no log of a chain is deleted, and no merge of its layers starts. It may outlive the
 // layers.
 using ChainPin = std::vector<std::shared_ptr<void>>;
-// The snapshot of layer_id cannot be deleted meanwhile.
+[[nodiscard]] ChainPin pin_layers(const Inventory& inventory, LayerId layer_id);
+// For an export: the snapshot of layer_id cannot be deleted either.
 [[nodiscard]] ChainPin pin_chain(const Inventory& inventory, LayerId layer_id);
 
 }  // namespace handoff::controller

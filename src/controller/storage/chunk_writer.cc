@@ -123,14 +123,24 @@ Task<Result<>> write_chunks(replication::VolumeStore& volume, ChunkSource read_c
 Task<Result<std::vector<wire::Position>>> write_new_volume(const TermContext& context, LogManager& logs,
                                                            stored::Volume volume, LogId writer_log_id,
                                                            ChunkSource read_chunk) {
+  // This is the only acquisition of these logs, so they are empty.
+  *volume.mutable_sealed_positions() =
+      wire::encode_positions(std::vector<wire::Position>(volume.log_ids_size()));
+  return append_to_volume(context, logs, std::move(volume), writer_log_id, std::move(read_chunk));
+}
+
+Task<Result<std::vector<wire::Position>>> append_to_volume(const TermContext& context, LogManager& logs,
+                                                           stored::Volume volume, LogId writer_log_id,
+                                                           ChunkSource read_chunk) {
+  wire::PositionList known_ends;
+  known_ends.Swap(volume.mutable_sealed_positions());
   std::vector<LogId> log_ids = decode_ids<LogId>(volume.log_ids());
   log_ids.push_back(writer_log_id);
   CO_RETURN_IF_ERROR(co_await logs.create_logs(std::move(log_ids)));
   wire::GroupLayout layout = build_writer_layout(context.inventory, volume, writer_log_id);
-  // This is the only acquisition of these logs, so they are empty.
   *layout.mutable_ownership_log()->mutable_known_end() = wire::encode_position({});
-  for (wire::LogLayout& log : *layout.mutable_disks(0)->mutable_overlay()->mutable_logs()) {
-    *log.mutable_known_end() = wire::encode_position({});
+  for (int index = 0; index < known_ends.size(); ++index) {
+    *layout.mutable_disks(0)->mutable_overlay()->mutable_logs(index)->mutable_known_end() = known_ends[index];
   }
   co_await context.inventory.sync();
   ownership::OwnershipGroup ownership(context.storage_pool, std::move(layout));

@@ -15,5 +15,9 @@ Task<Result<>> write_chunks(replication::VolumeStore& volume, ChunkSource read_c
 Task<Result<std::vector<wire::Position>>> write_new_volume(const TermContext& context, LogManager& logs,
                                                            stored::Volume volume, LogId writer_log_id,
                                                            ChunkSource read_chunk);
+// The same for logs that may have records. volume.sealed_positions, if present, are their known ends.
+Task<Result<std::vector<wire::Position>>> append_to_volume(const TermContext& context, LogManager& logs,
+                                                           stored::Volume volume, LogId writer_log_id,
+                                                           ChunkSource read_chunk);
 
 }  // namespace handoff::controller

@@ -1,6 +1,7 @@
 #include "controller/storage/layout_publisher.h"
 
 #include "base/io/combinators.h"
+#include "controller/state/layer_chain.h"
 #include "controller/state/layouts.h"
 
 namespace handoff::controller {
@@ -23,9 +24,15 @@ void LayoutPublisher::publish_log(const stored::Log& log) {
   } else if (const auto disk = inventory_.find_disk(log.disk())) {
     publish_group((*disk)->group_id);
   } else if (const auto image = inventory_.find_image(log.image())) {
-    for (const std::string& clone_name : (*image)->clone_names) {
-      publish_group(inventory_.disks.at(clone_name).group_id);
-    }
+    publish_disks(list_image_readers(inventory_, **image).disk_names);
+  } else if (const LayerId layer_id{log.layer_id()}; inventory_.layers.contains(layer_id)) {
+    publish_disks(list_readers(inventory_, layer_id).disk_names);
+  }
+}
+
+void LayoutPublisher::publish_disks(const std::set<std::string>& disk_names) {
+  for (const std::string& name : disk_names) {
+    publish_group(inventory_.disks.at(name).group_id);
   }
 }
 

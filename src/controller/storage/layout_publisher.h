@@ -22,6 +22,7 @@ class LayoutPublisher {
   void handle_report(const wire::HostStatus& status);
 
  private:
+  void publish_disks(const std::set<std::string>& disk_names);
   Task<> check_reported_digests();
   Task<Result<>> send_layout(GroupId group_id);
 

@@ -154,6 +154,20 @@ void LogManager::delete_reserved_logs(Disk& disk) {
   }
 }
 
+void LogManager::delete_next_volume(Disk& disk) {
+  if (disk.record.has_next_volume()) {
+    const auto batch = inventory_.begin_batch();
+    delete_volume(disk.record.next_volume());
+    inventory_.edit_record(disk)->clear_next_volume();
+  }
+}
+
+void LogManager::delete_disk_logs(Disk& disk) {
+  delete_reserved_logs(disk);
+  delete_next_volume(disk);
+  delete_volume(disk.record.volume());
+}
+
 Task<Result<>> LogManager::delete_log_at_quorum(LogId log_id) {
   wire::LogLayout layout;
   Epoch final_epoch;

@@ -27,6 +27,9 @@ class LogManager {
   void delete_volume(const stored::Volume& volume);
   // Deletes those that the volume lacks, and clears the list.
   void delete_reserved_logs(Disk& disk);
+  void delete_next_volume(Disk& disk);
+  // Deletes the disk's volume, and the logs that it has reserved.
+  void delete_disk_logs(Disk& disk);
   // Deletes an ownership log. On success no holder of one of its epochs can serve the group's disks, and
   // their next owner gets a higher epoch. Only for OwnershipAuthority, under the group's lock.
   Task<Result<>> delete_log_at_quorum(LogId log_id);

@@ -6,7 +6,9 @@
 #include "base/io/combinators.h"
 #include "controller/catalog/catalog.h"
 #include "controller/placement/replica_placement.h"
+#include "controller/state/layer_chain.h"
 #include "controller/state/layouts.h"
+#include "controller/storage/layer_writer.h"
 #include "protocol/catalog_ids.h"
 #include "protocol/min_epoch.h"
 #include "replication/repair/repair.h"
@@ -16,7 +18,7 @@ namespace {
 
 std::string describe_offsets(const stored::Volume& volume, LogId log_id) {
   if (!contains_value(volume.log_ids(), log_id)) {
-    return "the space that an unfinished resize has reserved";
+    return "the space that an unfinished resize or snapshot has reserved";
   }
   if (volume.log_ids_size() == 1) {
     return "the whole disk";
@@ -28,10 +30,31 @@ std::string describe_offsets(const stored::Volume& volume, LogId log_id) {
       format_size(offset), offset + period < volume.size() ? ", repeated every " + format_size(period) : "");
 }
 
+std::string_view describe_parent(const ChainParent& parent) {
+  if (parent.layer_id != 0) {
+    return "the layers below";
+  }
+  return parent.image_name.empty() ? "zeros" : "its base image";
+}
+
 // Returns the highest position that the log is known to have reached.
 wire::Position get_seen_position(const Log& log) {
   return std::max({log.seen_position, wire::decode_position(log.record.final_position()),
                    wire::decode_position(log.record.known_end())});
+}
+
+// Returns nullptr unless the log has data of a sealed layer.
+Layer* find_sealed_layer(Inventory& inventory, const stored::Log& log) {
+  const auto entry = inventory.layers.find(LayerId(log.layer_id()));
+  return entry != inventory.layers.end() && entry->second.is_sealed() &&
+                 contains_value(entry->second.record.volume().log_ids(), log.id())
+             ? &entry->second
+             : nullptr;
+}
+
+wire::Position get_sealed_position(const Layer& layer, LogId log_id) {
+  const stored::Volume& volume = layer.record.volume();
+  return wire::decode_position(volume.sealed_positions(find_log_index(volume, log_id)));
 }
 
 }  // namespace
@@ -85,7 +108,7 @@ Task<bool> LogRecovery::plan_recovery(RecoveryCondition condition) {
   if (result && trigger_ == RecoveryTrigger::kDeclaredLoss) {
     result = check_no_loss_is_detected(**log, *survey);
     for (const repair::ReplicaReply& reply : survey->replies) {
-      if (!reply.response && (*log)->record.has_disk()) {
+      if (!reply.response && find_owning_disk(inventory, (*log)->record) != nullptr) {
         absent_ids_.emplace_back(reply.server.server_id());
       }
     }
@@ -94,7 +117,10 @@ Task<bool> LogRecovery::plan_recovery(RecoveryCondition condition) {
   if (result && interrupted_image_.empty()) {
     result = select_members(**log, *survey);
   }
-  if (result && interrupted_image_.empty() && (*log)->record.has_image() && source != nullptr) {
+  if (result && interrupted_image_.empty() && source != nullptr &&
+      ((*log)->record.has_image() ||
+       (trigger_ == RecoveryTrigger::kCommand && report_.data_loss() == v1::DATA_LOSS_NONE &&
+        find_sealed_layer(inventory, (*log)->record) != nullptr))) {
     result = co_await assess_image_damage(*survey);
   }
   if (!result) {
@@ -246,6 +272,10 @@ Result<> LogRecovery::check_no_loss_is_detected(const Log& log, const repair::Su
     }
     return make_error(ErrorCode::kFailedPrecondition, "its replicas do not show that it is complete");
   }
+  if (const Layer* layer = find_sealed_layer(context_.inventory, log.record);
+      layer != nullptr && recovery_.minimum < get_sealed_position(*layer, log_id_)) {
+    return make_error(ErrorCode::kFailedPrecondition, "no replica has the whole layer");
+  }
   wire::Membership old_membership = layout_.membership();
   old_membership.clear_next_members();
   if (!survey.has_quorum(old_membership)) {
@@ -311,6 +341,49 @@ Result<> LogRecovery::select_members(const Log& log, const repair::Survey& surve
   return {};
 }
 
+Result<> LogRecovery::assess_layer_loss(const Log& log, const repair::ReplicaReply* source) {
+  Inventory& inventory = context_.inventory;
+  const LayerId layer_id{log.record.layer_id()};
+  report_.set_subject("a layer of " + describe_reader(inventory, layer_id));
+  const Layer* const layer = find_sealed_layer(inventory, log.record);
+  if (layer == nullptr) {
+    const auto entry = inventory.layers.find(layer_id);
+    if (entry != inventory.layers.end() && !entry->second.is_sealed()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the layer is being written; that fails within a minute, which deletes its logs");
+    }
+    return {};
+  }
+  if (const wire::Position sealed = get_sealed_position(*layer, log_id_);
+      recovery_.minimum < sealed || recovery_.accepts_mixed_source) {
+    report_.set_data_loss(source == nullptr ? v1::DATA_LOSS_TOTAL : v1::DATA_LOSS_CERTAIN);
+    report_.set_loss_description(
+        fmt::format("the layer's writes to {} after record {} of epoch {}, up to record {} of epoch {}; "
+                    "every snapshot and "
+                    "disk above it then reads older data there",
+                    describe_offsets(layer->record.volume(), log_id_), recovery_.minimum.sequence,
+                    recovery_.minimum.epoch, sealed.sequence, sealed.epoch));
+  }
+  return {};
+}
+
+// No read would ever reach the sealed position. The new volume ID keeps hosts from mixing the two contents.
+void LogRecovery::truncate_layer(const stored::Log& log) {
+  Layer* const layer = find_sealed_layer(context_.inventory, log);
+  if (layer == nullptr || get_sealed_position(*layer, log_id_) <= recovery_.minimum) {
+    return;
+  }
+  const uint64_t version = issue_chain_version(context_);
+  const auto record = context_.inventory.edit_record(*layer);
+  stored::Volume& volume = *record->mutable_volume();
+  volume.set_id(context_.generate_id());
+  *volume.mutable_sealed_positions(find_log_index(volume, log_id_)) =
+      wire::encode_position(recovery_.minimum);
+  record->set_chain_version(version);
+  // The LayerCollector then sends the chain to the hosts.
+  record->mutable_replaced();
+}
+
 Result<> LogRecovery::assess_loss(const Log& log, const repair::ReplicaReply* source) {
   Inventory& inventory = context_.inventory;
   const wire::Position position = recovery_.minimum;
@@ -340,7 +413,10 @@ Result<> LogRecovery::assess_loss(const Log& log, const repair::ReplicaReply* so
     }
     return {};
   }
-  const Disk* disk = inventory.find_disk(log.record.disk()).value_or(nullptr);
+  const Disk* disk = find_owning_disk(inventory, log.record);
+  if (disk == nullptr && log.record.has_layer_id()) {
+    return assess_layer_loss(log, source);
+  }
   const auto group = inventory.find_group(disk != nullptr ? disk->group_id : GroupId(log.record.group_id()));
   if (group) {
     recovery_.promised_epoch = Epoch((*group)->record.epoch());
@@ -351,14 +427,17 @@ Result<> LogRecovery::assess_loss(const Log& log, const repair::ReplicaReply* so
                               : "ownership");
     return {};
   }
-  report_.set_subject("disk " + log.record.disk());
+  report_.set_subject("disk " + disk->record.name());
   recovery_.promised_epoch = std::max(recovery_.promised_epoch, Epoch(disk->record.released_epoch()));
-  const std::string offsets = describe_offsets(disk->record.volume(), log_id_);
+  const std::string offsets = describe_offsets(
+      log.record.has_disk() ? disk->record.volume()
+                            : inventory.layers.at(LayerId(log.record.layer_id())).record.volume(),
+      log_id_);
   const wire::Position seen_position = get_seen_position(log);
   if (source == nullptr) {
     report_.set_data_loss(v1::DATA_LOSS_TOTAL);
     report_.set_loss_description(fmt::format("all writes to {}, which then reads as {}", offsets,
-                                             disk->record.base_image().empty() ? "zeros" : "its base image"));
+                                             describe_parent(get_chain_parent(disk->record))));
   } else if (recovery_.accepts_mixed_source) {
     report_.set_data_loss(v1::DATA_LOSS_CERTAIN);
     report_.set_loss_description(
@@ -444,6 +523,7 @@ Task<Result<>> LogRecovery::force_recovery() {
   // Until here, the repetition of an interrupted recovery must report the same loss.
   CO_ASSIGN_OR_RETURN(Log* const recovered, logs_.find_live_log(log_id_));
   recovered->seen_position = {};
+  truncate_layer(recovered->record);
   const auto record = context_.inventory.edit_record(*recovered);
   const auto is_lost = [this](const wire::LogPosition& position) {
     return wire::decode_position(position) > recovery_.minimum &&

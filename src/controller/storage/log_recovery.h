@@ -49,6 +49,8 @@ class LogRecovery {
   Result<> check_absent_members(const repair::Survey& survey) const;
   Result<> check_no_loss_is_detected(const Log& log, const repair::Survey& survey) const;
   Result<> select_members(const Log& log, const repair::Survey& survey);
+  Result<> assess_layer_loss(const Log& log, const repair::ReplicaReply* source);
+  void truncate_layer(const stored::Log& log);
   Result<> assess_loss(const Log& log, const repair::ReplicaReply* source);
   Task<Result<>> assess_image_damage(const repair::Survey& survey);
   // Returns the highest epoch of a record on the data logs of the group whose ownership log this is, or 0.

@@ -2,6 +2,7 @@
 
 #include "controller/catalog/catalog.h"
 #include "controller/context/host_client.h"
+#include "controller/state/layer_chain.h"
 #include "controller/state/layouts.h"
 
 namespace handoff::controller {
@@ -12,8 +13,7 @@ Task<Result<wire::LogEnd>> read_end_from_owner(const TermContext& context, wire:
   const stored::Log& record = inventory.logs.at(LogId(log.log_id())).record;
   wire::ReadLogEndRequest request;
   request.set_group_id(record.group_id());
-  if (record.has_disk()) {
-    CO_ASSIGN_OR_RETURN(const Disk* const disk, inventory.find_disk(record.disk()));
+  if (const Disk* disk = find_owning_disk(inventory, record)) {
     request.set_group_id(disk->group_id);
   }
   CO_ASSIGN_OR_RETURN(const auto group, inventory.find_group(GroupId(request.group_id())));

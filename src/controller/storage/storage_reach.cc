@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/io/combinators.h"
+#include "controller/state/layer_chain.h"
 
 namespace handoff::controller {
 namespace {
@@ -27,10 +28,10 @@ std::set<LogId> list_used_logs(const Inventory& inventory, const Host& host, con
     add_log(LogId(group.ownership_log_id()));
     for (const std::string& name : group.disks()) {
       const stored::Disk& disk = inventory.disks.at(name).record;
-      std::ranges::for_each(decode_ids<LogId>(disk.volume().log_ids()), add_log);
-      if (!disk.base_image().empty()) {
-        std::ranges::for_each(
-            decode_ids<LogId>(inventory.images.at(disk.base_image()).record.volume().log_ids()), add_log);
+      std::ranges::for_each(list_chain_log_ids(inventory, disk), add_log);
+      if (const std::string& image_name = find_base_image(inventory, disk); !image_name.empty()) {
+        std::ranges::for_each(decode_ids<LogId>(inventory.images.at(image_name).record.volume().log_ids()),
+                              add_log);
       }
     }
   }

@@ -1,11 +1,15 @@
 #include "controller/storage/stored_volumes.h"
 
+#include "controller/context/work_queue.h"
 #include "controller/state/layouts.h"
 #include "controller/storage/unrecorded_logs.h"
+#include "protocol/limits.h"
 #include "protocol/size_record.h"
 
 namespace handoff::controller {
 namespace {
+
+constexpr size_t kMaxConcurrentLabelProbeCount = 256;
 
 v1::StoredVolume describe_volume(const std::string& kind, const auto& record) {
   v1::StoredVolume description;
@@ -17,27 +21,54 @@ v1::StoredVolume describe_volume(const std::string& kind, const auto& record) {
   return description;
 }
 
-// Precondition: `label` is that of a disk or an image.
+v1::StoredVolume describe_layer(const stored::Layer& record) {
+  v1::StoredVolume description;
+  description.set_volume_id(record.id());
+  description.set_kind("layer");
+  description.set_original_name(record.disk());
+  description.set_size(record.volume().size());
+  description.set_create_time_ns(record.create_time_ns());
+  return description;
+}
+
+// Precondition: `label` is that of a disk, a layer or an image.
 v1::StoredVolume describe_label(const stored::LogLabel& label) {
   if (label.has_image()) {
     return describe_volume("image", label.image());
   }
-  v1::StoredVolume description = describe_volume("disk", label.disk());
-  description.set_base_volume_id(label.volume_ids().empty() ? 0 : label.volume_ids(0));
+  v1::StoredVolume description =
+      label.has_layer() ? describe_layer(label.layer()) : describe_volume("disk", label.disk());
+  description.set_base_volume_id(label.volume_ids().empty() ? uint64_t{get_labeled_parent_id(label)}
+                                                            : label.volume_ids(0));
   return description;
 }
 
-const stored::Volume& get_labeled_volume(const stored::LogLabel& label) {
-  return label.has_image() ? label.image().volume() : label.disk().volume();
-}
-
+// After a recovery of the catalog, only the labels show what a merge or a flattening has made of a chain.
 std::optional<StoredVolume> find_recorded_volume(const Inventory& inventory, VolumeId volume_id) {
-  for (const auto& [name, disk] : inventory.disks) {
-    if (disk.record.volume().id() == volume_id) {
-      StoredVolume volume{describe_volume("disk", disk.record), build_disk_layout(inventory, disk.record)};
-      volume.description.set_base_volume_id(volume.layout.base().volume_id());
-      return volume;
+  const auto add_parent = [&](StoredVolume volume, LayerId parent_id, LayerId top_id) {
+    volume.description.set_base_volume_id(parent_id != 0 ? uint64_t{parent_id}
+                                                         : volume.layout.base().volume_id());
+    volume.pin = pin_layers(inventory, top_id);
+    return volume;
+  };
+  if (const auto layer = inventory.layers.find(volume_id); layer != inventory.layers.end()) {
+    const stored::Layer& record = layer->second.record;
+    if (record.needs_confirmation()) {
+      return std::nullopt;
     }
+    return add_parent({describe_layer(record), build_layer_layout(inventory, layer->second)},
+                      LayerId(record.parent_layer_id()), volume_id);
+  }
+  for (const auto& [name, disk] : inventory.disks) {
+    if (disk.record.volume().id() != volume_id) {
+      continue;
+    }
+    const LayerId parent_id{disk.record.parent_layer_id()};
+    if (parent_id != 0 && inventory.unconfirmed_group_ids.contains(disk.group_id)) {
+      return std::nullopt;
+    }
+    return add_parent({describe_volume("disk", disk.record), build_disk_layout(inventory, disk.record)},
+                      parent_id, parent_id);
   }
   for (const auto& [name, image] : inventory.images) {
     if (image.record.volume().id() == volume_id && image.is_complete()) {
@@ -76,39 +107,6 @@ Result<wire::LogLayout> find_log_layout(const Inventory& inventory, const LogSea
   return layout;
 }
 
-Result<StoredVolume> find_labeled_volume(const Inventory& inventory, const LogSearch& search,
-                                         VolumeId volume_id) {
-  const auto first_log = std::ranges::find_if(search.logs, [&](const auto& entry) {
-    return volume_id != 0 && get_labeled_volume(entry.second.label).id() == volume_id;
-  });
-  if (first_log == search.logs.end()) {
-    RETURN_IF_ERROR(search.completeness);
-    return make_error(ErrorCode::kNotFound, "no record or replica describes volume {:016x}", volume_id);
-  }
-  const stored::LogLabel& label = first_log->second.label;
-  const stored::Volume& labeled = get_labeled_volume(label);
-  StoredVolume volume{describe_label(label)};
-  wire::VolumeLayout& overlay = *volume.layout.mutable_overlay();
-  overlay.set_volume_id(volume_id);
-  overlay.set_size(labeled.size());
-  overlay.set_segment_size(labeled.segment_size());
-  *overlay.mutable_sealed_positions() = labeled.sealed_positions();
-  for (const LogId log_id : decode_ids<LogId>(labeled.log_ids())) {
-    ASSIGN_OR_RETURN(*overlay.add_logs(), find_log_layout(inventory, search, log_id, volume_id));
-  }
-  if (const VolumeId base_id{volume.description.base_volume_id()}; base_id != 0) {
-    const std::optional<StoredVolume> recorded = find_recorded_volume(inventory, base_id);
-    ASSIGN_OR_RETURN(const StoredVolume base,
-                     recorded ? *recorded : find_labeled_volume(inventory, search, base_id));
-    *volume.layout.mutable_base() = base.layout.overlay();
-    // The image's own label may predate its seal.
-    if (base.layout.overlay().sealed_positions().empty()) {
-      *volume.layout.mutable_base()->mutable_sealed_positions() = label.base_sealed_positions();
-    }
-  }
-  return volume;
-}
-
 const StorageServer* find_server(const Inventory& inventory, const wire::StorageServer& member) {
   const auto server = inventory.servers.find(ServerId(member.server_id()));
   return server == inventory.servers.end() ? nullptr : &server->second;
@@ -121,7 +119,9 @@ Task<repair::ReplicaReplies> probe_members(const TermContext& context, wire::Log
         server == nullptr || !server->is_up()) {
       co_return make_error(ErrorCode::kUnavailable, "the server is down");
     }
-    co_return co_await caller.call(member, wire::kProbe);
+    wire::ProbeRequest request;
+    request.set_include_label(true);
+    co_return co_await caller.call(member, wire::kProbe, request);
   };
   co_return co_await repair::call_servers(wire::list_servers(log.membership()), probe_server);
 }
@@ -160,6 +160,94 @@ Task<Result<>> apply_size_record(const TermContext& context, StoredVolume& volum
   overlay.set_is_resized(true);
   volume.description.set_size(record.size());
   co_return {};
+}
+
+// The current label of each disk, layer and image, by its ID.
+using Labels = std::map<VolumeId, stored::LogLabel>;
+
+void add_label(Labels& labels, const stored::LogLabel& label) {
+  if (const VolumeId id = get_labeled_id(label);
+      id != 0 && (!labels.contains(id) || labels.at(id).chain_version() < label.chain_version())) {
+    labels[id] = label;
+  }
+}
+
+// A merge that the catalog has lost leaves a layer's label on the logs of another recorded volume.
+Task<> add_unconfirmed_labels(const TermContext& context, Labels& labels) {
+  const Inventory& inventory = context.inventory;
+  std::vector<LogId> log_ids;
+  for (const auto& [layer_id, layer] : inventory.layers) {
+    if (layer.record.needs_confirmation()) {
+      log_ids.emplace_back(layer.record.volume().log_ids(0));
+    }
+  }
+  for (const GroupId group_id : inventory.unconfirmed_group_ids) {
+    for (const std::string& name : inventory.groups.at(group_id)->record.disks()) {
+      const stored::Disk& disk = inventory.disks.at(name).record;
+      log_ids.emplace_back(disk.volume().log_ids(0));
+      if (disk.has_next_volume()) {
+        log_ids.emplace_back(disk.next_volume().log_ids(0));
+      }
+    }
+  }
+  co_await run_for_each(std::move(log_ids), kMaxConcurrentLabelProbeCount, [&](LogId log_id) -> Task<> {
+    if (!inventory.logs.contains(log_id)) {
+      co_return;
+    }
+    for (const repair::ReplicaReply& reply :
+         co_await probe_members(context, build_log_layout(inventory, log_id))) {
+      if (stored::LogLabel label; reply.has_replica() && !reply.has_status(wire::LOG_STATUS_DELETED) &&
+                                  label.ParseFromString(reply.response->label())) {
+        add_label(labels, label);
+      }
+    }
+  });
+}
+
+// `depth` is the number of volumes above this one.
+Task<Result<StoredVolume>> find_labeled_volume(const TermContext& context, const LogSearch& search,
+                                               const Labels& labels, VolumeId volume_id, int depth) {
+  const auto entry = labels.find(volume_id);
+  if (entry == labels.end() || depth > wire::kMaxLayerCount + 1) {
+    CO_RETURN_IF_ERROR(search.completeness);
+    co_return make_error(ErrorCode::kNotFound, "no record or replica describes volume {:016x}", volume_id);
+  }
+  const stored::LogLabel& label = entry->second;
+  const stored::Volume& labeled = get_labeled_volume(label);
+  StoredVolume volume{describe_label(label)};
+  wire::VolumeLayout& overlay = *volume.layout.mutable_overlay();
+  overlay.set_volume_id(labeled.id());
+  overlay.set_size(labeled.size());
+  overlay.set_segment_size(labeled.segment_size());
+  *overlay.mutable_sealed_positions() = labeled.sealed_positions();
+  for (const LogId log_id : decode_ids<LogId>(labeled.log_ids())) {
+    CO_ASSIGN_OR_RETURN(*overlay.add_logs(), find_log_layout(context.inventory, search, log_id, volume_id));
+  }
+  CO_RETURN_IF_ERROR(co_await apply_size_record(context, volume));
+  const VolumeId base_id{volume.description.base_volume_id()};
+  if (base_id == 0) {
+    co_return std::move(volume);
+  }
+  std::optional<StoredVolume> base = find_recorded_volume(context.inventory, base_id);
+  // The record of a disk's volume lacks that volume's later seal, resize or flattening.
+  if (!base || base->description.kind() == "disk") {
+    CO_ASSIGN_OR_RETURN(base, co_await find_labeled_volume(context, search, labels, base_id, depth + 1));
+  }
+  volume.pin = std::move(base->pin);
+  if (get_labeled_parent_id(label) != 0) {
+    *volume.layout.add_layers() = base->layout.overlay();
+    volume.layout.mutable_layers()->MergeFrom(base->layout.layers());
+    if (base->layout.has_base()) {
+      *volume.layout.mutable_base() = base->layout.base();
+    }
+    co_return std::move(volume);
+  }
+  *volume.layout.mutable_base() = base->layout.overlay();
+  // The image's own label may predate its seal.
+  if (base->layout.overlay().sealed_positions().empty()) {
+    *volume.layout.mutable_base()->mutable_sealed_positions() = label.base_sealed_positions();
+  }
+  co_return std::move(volume);
 }
 
 Result<wire::Position> select_log_end(const Inventory& inventory, const wire::LogLayout& log,
@@ -201,9 +289,17 @@ Result<> check_size_is_current(const wire::VolumeLayout& volume, const repair::R
 Task<v1::StoredVolumeList> list_unrecorded_volumes(const TermContext& context) {
   const LogSearch search = co_await search_unrecorded_logs(context);
   std::vector<v1::StoredVolume> volumes;
+  std::set<LayerId> parent_ids;
   for (const auto& [log_id, log] : search.logs) {
-    if (log.label.has_disk() || log.label.has_image()) {
+    parent_ids.insert(get_labeled_parent_id(log.label));
+  }
+  for (const auto& [log_id, log] : search.logs) {
+    if (const VolumeId id = get_labeled_id(log.label); id != 0) {
       v1::StoredVolume& volume = volumes.emplace_back(describe_label(log.label));
+      // A seal leaves the label of a disk.
+      if (parent_ids.contains(id)) {
+        volume.set_kind("layer");
+      }
       volume.set_size(std::max(volume.size(), log.resized_size));
     }
   }
@@ -219,13 +315,19 @@ Task<v1::StoredVolumeList> list_unrecorded_volumes(const TermContext& context) {
 }
 
 Task<Result<StoredVolume>> find_stored_volume(const TermContext& context, VolumeId volume_id) {
-  std::optional<StoredVolume> volume = find_recorded_volume(context.inventory, volume_id);
-  if (!volume) {
-    const LogSearch search = co_await search_unrecorded_logs(context);
-    CO_ASSIGN_OR_RETURN(volume, find_labeled_volume(context.inventory, search, volume_id));
+  if (std::optional<StoredVolume> volume = find_recorded_volume(context.inventory, volume_id)) {
+    CO_RETURN_IF_ERROR(co_await apply_size_record(context, *volume));
+    co_return std::move(*volume);
   }
-  CO_RETURN_IF_ERROR(co_await apply_size_record(context, *volume));
-  co_return std::move(*volume);
+  const LogSearch search = co_await search_unrecorded_logs(context);
+  Labels labels;
+  for (const auto& [log_id, log] : search.logs) {
+    add_label(labels, log.label);
+  }
+  if (!labels.contains(volume_id) || get_labeled_parent_id(labels.at(volume_id)) != 0) {
+    co_await add_unconfirmed_labels(context, labels);
+  }
+  co_return co_await find_labeled_volume(context, search, labels, volume_id, 0);
 }
 
 Task<Result<wire::PositionList>> probe_volume_ends(const TermContext& context, wire::VolumeLayout volume,

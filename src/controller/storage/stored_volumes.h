@@ -5,6 +5,7 @@
 
 #include "api/catalog.pb.h"
 #include "controller/context/context.h"
+#include "controller/state/layer_chain.h"
 #include "replication/repair/replica_calls.h"
 
 namespace handoff::controller {
@@ -14,8 +15,10 @@ inline constexpr int kMaxListedRecordCount = 2000;
 
 struct StoredVolume {
   v1::StoredVolume description;
-  // Only an image has sealed_positions.
+  // An image has sealed_positions, and a layer may have them.
   wire::DiskLayout layout;
+  // Of the recorded part of the chain.
+  ChainPin pin;
 };
 
 Task<v1::StoredVolumeList> list_unrecorded_volumes(const TermContext& context);

@@ -28,6 +28,8 @@ std::string format_label(const stored::LogLabel& label) {
       return fmt::format("image {}, volume_id={:016x}", label.image().name(), label.image().volume().id());
     case stored::LogLabel::kDisk:
       return fmt::format("disk {}, volume_id={:016x}", label.disk().name(), label.disk().volume().id());
+    case stored::LogLabel::kLayer:
+      return fmt::format("a layer of disk {}, volume_id={:016x}", label.layer().disk(), label.layer().id());
     case stored::LogLabel::kGroup:
       return fmt::format("the ownership of disks {}", fmt::join(label.group().disks(), ", "));
     default:
@@ -36,6 +38,21 @@ std::string format_label(const stored::LogLabel& label) {
 }
 
 }  // namespace
+
+const stored::Volume& get_labeled_volume(const stored::LogLabel& label) {
+  if (label.has_layer()) {
+    return label.layer().volume();
+  }
+  return label.has_image() ? label.image().volume() : label.disk().volume();
+}
+
+VolumeId get_labeled_id(const stored::LogLabel& label) {
+  return VolumeId(label.has_layer() ? label.layer().id() : get_labeled_volume(label).id());
+}
+
+LayerId get_labeled_parent_id(const stored::LogLabel& label) {
+  return LayerId(label.has_layer() ? label.layer().parent_layer_id() : label.disk().parent_layer_id());
+}
 
 bool is_recorded_log(const Inventory& inventory, LogId log_id) {
   return inventory.logs.contains(log_id) || wire::is_catalog_log_id(log_id);
@@ -60,10 +77,10 @@ Task<Result<>> add_unrecorded_replica(const TermContext& context, const StorageS
   if (response.state().membership().number() > log.layout.membership().number()) {
     *log.layout.mutable_membership() = response.state().membership();
   }
-  // A replica can miss the update that adds the sealed positions to an image's label.
-  if (stored::LogLabel label; !response.label().empty() &&
-                              log.label.image().volume().sealed_positions().empty() &&
-                              label.ParseFromString(response.label())) {
+  // A replica can miss the update that adds the sealed positions to an image's label, or one after a merge.
+  if (stored::LogLabel label;
+      !response.label().empty() && log.label.image().volume().sealed_positions().empty() &&
+      label.ParseFromString(response.label()) && label.chain_version() >= log.label.chain_version()) {
     log.label = std::move(label);
   }
   co_return {};

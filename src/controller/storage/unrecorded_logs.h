@@ -27,6 +27,12 @@ struct LogSearch {
   Result<> completeness;
 };
 
+// For the label of a disk, a layer or an image; any other gives an empty volume and the ID 0. A layer keeps
+// the ID that it had as a disk's volume.
+const stored::Volume& get_labeled_volume(const stored::LogLabel& label);
+VolumeId get_labeled_id(const stored::LogLabel& label);
+LayerId get_labeled_parent_id(const stored::LogLabel& label);
+
 bool is_recorded_log(const Inventory& inventory, LogId log_id);
 
 // Adds the server's replica of the log to `logs`, if it exists and has no record. Fails without an answer.

@@ -15,6 +15,7 @@
 #include "controller/vm/command_runner.h"
 #include "controller/vm/deleted_log_cleaner.h"
 #include "controller/vm/disk_resizer.h"
+#include "controller/vm/layer_collector.h"
 
 namespace handoff::controller {
 
@@ -65,6 +66,8 @@ struct LeadershipTerm {
   LayoutPublisher layout_publisher{context, host_client};
   LogManager logs{context, layout_publisher, [this](LogId log_id) { repair.request_repair(log_id); }};
   ImageManager images{context, logs};
+  LayerWriter layer_writer{context, logs};
+  LayerCopier layer_copier{context, logs, layer_writer, images.get_export_read_slots()};
   RunLeases run_leases{context};
   TakeoverGate takeover_gate{context, host_client, run_leases};
   OwnershipAuthority authority{context, host_client, logs, takeover_gate};
@@ -82,6 +85,7 @@ struct LeadershipTerm {
   RestartPlanner restart_planner{context, reservations};
   GroupManager groups{context, host_client, authority, restart_planner};
   DiskResizer resizer{context, logs, authority, groups};
+  DiskSealer sealer{context, logs, authority, groups};
   DeletedLogCleaner deleted_log_cleaner{context, logs, authority, groups};
   UnrecordedGroups unrecorded_groups{context, host_client};
   Reconciler reconciler{context, groups, unrecorded_groups, layout_publisher, takeover_gate, restart_planner};
@@ -99,6 +103,7 @@ struct LeadershipTerm {
   NameLocks disk_creations;
   NameLocks vm_creations;
   CommandRunner commands{context};
+  LayerCollector layer_collector{context, host_client, logs, layer_copier, groups, sealer, commands};
   // The running handlers of API calls and reports.
   boost::intrusive::list<TermCall, boost::intrusive::constant_time_size<false>> calls;
 };

@@ -98,6 +98,9 @@ class CommandRunner {
   // command.
   Task<Result<v1::Command>> wait_for_command(uint64_t id, TimePoint deadline);
 
+  // Whether a pending command has claimed a part of the group.
+  bool is_claimed(GroupId group_id) const { return !list_claimants(group_id).empty(); }
+
  private:
   friend class CommandAttempt;
 

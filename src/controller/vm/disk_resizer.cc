@@ -2,6 +2,7 @@
 
 #include "base/common/log.h"
 #include "controller/state/group_record.h"
+#include "controller/state/layer_chain.h"
 #include "controller/state/layouts.h"
 #include "controller/storage/stored_volumes.h"
 
@@ -30,18 +31,6 @@ DiskResizer::DiskResizer(const TermContext& context, LogManager& logs, Ownership
   }
 }
 
-// Succeeds if the group is detached, or if its owner answers.
-Task<Result<>> DiskResizer::check_owner(Group& group) {
-  const auto owner_status = co_await groups_.refresh_group(group);
-  const stored::Group& record = group.record;
-  if (!owner_status && (is_attached(record) || record.is_abandoned())) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "{} {} is owned by host {}, which does not serve it",
-                         group.get_kind(), group.get_name(),
-                         is_attached(record) ? get_attached_host(record) : record.last_host());
-  }
-  co_return {};
-}
-
 Task<Result<>> DiskResizer::check_device_can_grow(const Group& group, std::string disk_name) {
   if (!group.record.vm().qemu().has_domain()) {
     co_return {};
@@ -68,21 +57,17 @@ Task<Result<>> DiskResizer::resize_disk(Group& group, std::string disk_name, uin
     co_return make_error(ErrorCode::kInvalidArgument, "disk {} cannot shrink: size={} current_size={}",
                          disk_name, size, disk.record.volume().size());
   }
-  CO_RETURN_IF_ERROR(co_await check_owner(group));
+  CO_RETURN_IF_ERROR(co_await groups_.check_owner_answers(group));
+  CO_RETURN_IF_ERROR(check_is_not_sealing(inventory_, group));
   CO_RETURN_IF_ERROR(co_await check_device_can_grow(group, disk_name));
   if (size > disk.record.volume().size()) {
-    if (!group.record.incoming().empty()) {
-      co_return make_error(
-          ErrorCode::kFailedPrecondition,
-          "disk {} has an incoming export on host {}; transfer the disk or detach that export first",
-          disk_name, group.record.incoming(0).host());
-    }
+    CO_RETURN_IF_ERROR(check_has_no_incoming_export(group));
     CO_RETURN_IF_ERROR(co_await reserve_logs(disk, size));
     log_info("resizing a disk: disk={} size={} new_size={}", disk_name, disk.record.volume().size(), size);
   }
   {
     const auto batch = inventory_.begin_batch();
-    attempt.claim_volume(VolumeId(disk.record.volume().id()));
+    attempt.claim_volume(get_disk_id(disk.record));
     const auto record = inventory_.edit_record(disk);
     if (size > record->volume().size()) {
       // A new log has a known end, and the next layout lets the owner append to it. That includes an
@@ -201,7 +186,7 @@ Task<Result<>> DiskResizer::continue_resize(LogId first_log_id) {
   if (!disk.record.is_resizing()) {
     co_return {};
   }
-  CO_RETURN_IF_ERROR(co_await check_owner(*group));
+  CO_RETURN_IF_ERROR(co_await groups_.check_owner_answers(*group));
   co_return co_await apply_size(*group, disk);
 }
 

@@ -21,7 +21,6 @@ class DiskResizer {
   Task<Result<>> adopt_stored_size(Disk& disk);
 
  private:
-  Task<Result<>> check_owner(Group& group);
   Task<Result<>> check_device_can_grow(const Group& group, std::string disk_name);
   Task<Result<>> reserve_logs(Disk& disk, uint64_t size);
   void add_log_record(const Disk& disk, const wire::LogLayout& layout);

@@ -6,6 +6,7 @@
 #include "controller/state/confirmation.h"
 #include "controller/state/group_record.h"
 #include "controller/state/host_placement.h"
+#include "controller/state/layer_chain.h"
 #include "controller/state/layouts.h"
 #include "controller/state/vm_crashes.h"
 #include "protocol/enum_names.h"
@@ -175,6 +176,17 @@ Task<std::optional<wire::GroupStatus>> GroupManager::refresh_group(Group& group)
     }
   }
   co_return owner_status;
+}
+
+Task<Result<>> GroupManager::check_owner_answers(Group& group) {
+  const auto owner_status = co_await refresh_group(group);
+  const stored::Group& record = group.record;
+  if (!owner_status && (is_attached(record) || record.is_abandoned())) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "{} {} is owned by host {}, which does not serve it",
+                         group.get_kind(), group.get_name(),
+                         is_attached(record) ? get_attached_host(record) : record.last_host());
+  }
+  co_return {};
 }
 
 Task<Result<wire::GroupStatus>> GroupManager::confirm_owner(Group& group) {
@@ -631,6 +643,9 @@ Task<Result<>> GroupManager::start_vm(Group& group, std::string host_name, Start
 }
 
 Task<Result<>> GroupManager::close_on_host(Group& group, std::string host_name, bool discard_if_full) {
+  if (discard_if_full) {
+    erase_incomplete_snapshots(inventory_, group.record);
+  }
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await close_sender_.send_close(group, host_name, kCloseTimeout, discard_if_full));
   {

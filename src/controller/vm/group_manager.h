@@ -59,6 +59,9 @@ class GroupManager {
   // Returns the owner's status, if it answered. The group's migration may call this without the lock.
   Task<std::optional<wire::GroupStatus>> refresh_group(Group& group);
 
+  // Succeeds if the group is detached, or if its owner answers.
+  Task<Result<>> check_owner_answers(Group& group);
+
   // Makes the recorded owner refuse every earlier close, and withdraws any open that could displace it.
   // Returns its status, or fails unless it still has the group.
   Task<Result<wire::GroupStatus>> confirm_owner(Group& group);

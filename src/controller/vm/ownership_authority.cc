@@ -3,6 +3,7 @@
 #include "base/common/log.h"
 #include "base/io/combinators.h"
 #include "controller/state/group_record.h"
+#include "controller/state/layer_chain.h"
 #include "controller/state/layouts.h"
 #include "ownership/ownership_group.h"
 
@@ -219,6 +220,7 @@ Task<Result<std::unique_ptr<ownership::OwnershipGroup>>> OwnershipAuthority::acq
   co_await inventory_.sync();
   CO_RETURN_IF_ERROR(
       co_await run_with_timeout(ownership->acquire_ownership(mode), kStorageTimeout, "log recovery"));
+  record_sealed_positions(inventory_, ownership->get_layout());
   co_return std::move(ownership);
 }
 

@@ -1,5 +1,6 @@
 #include "controller/vm/record_check.h"
 
+#include "controller/state/layer_chain.h"
 #include "controller/state/layouts.h"
 
 namespace handoff::controller {
@@ -15,10 +16,10 @@ Task<Result<>> check_record_is_current(const TermContext& context, LogManager& l
       !inventory.logs.at(LogId(group.record.ownership_log_id())).record.is_deletion_started();
   std::vector<LogId> log_ids;
   for (const std::string& disk_name : group.record.disks()) {
-    const stored::Volume& volume = inventory.disks.at(disk_name).record.volume();
-    log_ids.push_back(LogId(volume.log_ids(0)));
+    const stored::Disk& disk = inventory.disks.at(disk_name).record;
+    log_ids.push_back(LogId(disk.volume().log_ids(0)));
     for (const auto& [log_id, log] : search.logs) {
-      if (log.label.has_group() && contains_value(log.label.volume_ids(), volume.id())) {
+      if (log.label.has_group() && contains_value(log.label.volume_ids(), get_disk_id(disk))) {
         co_return make_error(
             ErrorCode::kFailedPrecondition,
             "disk {} may have another owner: {}; 'handoff cluster delete-unrecorded --id {}' "

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "controller/storage/layer_writer.h"
+
+namespace handoff::controller {
+
+// Replaces layers by others with the same contents. Each result has a stored::ReplacedChain.
+class LayerCopier {
+ public:
+  LayerCopier(const TermContext& context, LogManager& logs, LayerWriter& writer, Semaphore& read_slots)
+      : context_(context),
+        inventory_(context.inventory),
+        logs_(logs),
+        writer_(writer),
+        read_slots_(read_slots) {}
+
+  // Gives `child` the data of its parent that it does not hide, and that layer's parent.
+  // Preconditions: both are sealed, neither is pinned or has a ReplacedChain, and `child` is the parent's
+  // only reference.
+  Task<Result<>> merge_with_parent(Layer& child);
+
+  // Replaces everything below the disk's own layers by one layer. Succeeds at once if there is nothing. Fails
+  // with kPending if a concurrent change has made the copy useless.
+  Task<Result<>> flatten_disk(std::string disk_name, VolumeId disk_id);
+
+ private:
+  // The last of a disk's own layers, or else the disk, and what lies below that.
+  struct ChainRoot {
+    Disk* disk = nullptr;
+    Layer* layer = nullptr;
+    ChainParent parent;
+  };
+
+  Result<> check_parent_is_unchanged(const Layer& child, LayerId parent_id) const;
+  void replace_layer_volume(Layer& child, const stored::Volume& volume, LayerId replaced_parent_id);
+  Result<ChainRoot> find_chain_root(const std::string& disk_name, VolumeId disk_id);
+
+  const TermContext& context_;
+  Inventory& inventory_;
+  LogManager& logs_;
+  LayerWriter& writer_;
+  Semaphore& read_slots_;
+};
+
+}  // namespace handoff::controller
