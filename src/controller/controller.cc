@@ -91,6 +91,8 @@ Task<Result<rpc::Reply<Response>>> Controller::serve_report(
     co_await term_started_.wait_until(get_time() + kTermStartTimeout);
   }
   CO_ASSIGN_OR_RETURN(Response response, co_await run_in_term([&](LeadershipTerm& term) {
+                        // The tasks that the handler spawns must not delay other reports.
+                        set_task_priority(TaskPriority::kNormal);
                         return handle_report(term, std::move(status));
                       }));
   if (!election_->is_lease_valid()) {
@@ -135,6 +137,7 @@ Controller::Controller(Runtime& runtime, MetadataStore& store, ControllerOptions
   server_.register_handler(
       wire::kRequestExternalMigration,
       [this](rpc::Call<wire::ExternalMigrationRequest> call) -> Task<Result<MigrationReply>> {
+        set_task_priority(TaskPriority::kNormal);
         CO_RETURN_IF_ERROR(check_reporter(call.peer, call.message.destination_host()));
         CO_ASSIGN_OR_RETURN(auto status, co_await run_in_term(
                                              [this, request = std::move(call.message)](LeadershipTerm& term) {
@@ -152,6 +155,14 @@ Controller::Controller(Runtime& runtime, MetadataStore& store, ControllerOptions
             std::max(options_.node_timeout, options_.host_restart_timeout).count());
         co_return std::move(reply);
       });
+}
+
+// The connections and their handlers inherit the priority. A report has about six steps, and would time out
+// if each waited for the backlog of a wave.
+Result<std::string> Controller::listen(const std::string& address) {
+  set_task_priority(TaskPriority::kHeartbeat);
+  const ScopeExit restore_priority([] { set_task_priority(TaskPriority::kNormal); });
+  return server_.listen(address);
 }
 
 void Controller::start(std::string advertised_address, const std::string& api_address) {

@@ -19,7 +19,8 @@ class Controller {
              LeaseRunner lease_runner = nullptr);
 
   // Accepts the reports of hosts and storage servers, and returns the bound address.
-  Result<std::string> listen(const std::string& address) { return server_.listen(address); }
+  // Precondition: a task of normal priority is running.
+  Result<std::string> listen(const std::string& address);
   // Starts to campaign for the leadership. Nodes learn advertised_address, and clients api_address.
   void start(std::string advertised_address, const std::string& api_address = "");
   // Ends the term and lets a standby take over at once.

@@ -6,6 +6,8 @@ namespace handoff {
 namespace {
 
 constexpr Duration kMaxChargedStepDuration = 100ms;
+// Indexed by TaskPriority. A heartbeat that times out is sent again, so a backlog of them would grow.
+constexpr std::array kQueueWeights{1, 1, 4};
 
 thread_local Executor* current_executor = nullptr;
 
@@ -82,7 +84,8 @@ void Executor::run_ready_tasks(size_t max_resume_count, TimePoint end_time) {
     TaskScope::delete_if_ended(std::exchange(running_root_, nullptr));
     const TimePoint step_start_time = std::exchange(now, get_time());
     // A pause of the process during a step must not block the queue for as long afterwards.
-    queue.excess_run_time = std::min(now - step_start_time, kMaxChargedStepDuration);
+    queue.excess_run_time =
+        std::min(now - step_start_time, kMaxChargedStepDuration) / kQueueWeights[last_queue_index_];
     if (now >= end_time) {
       break;
     }

@@ -16,8 +16,8 @@ namespace handoff {
 class Executor;
 class Waiter;
 
-// Each priority has a run queue, and those with ready tasks share the time equally. A task with many short
-// steps then does not wait at each for the backlog of another priority, and no priority starves.
+// Each priority has a run queue. Those with ready tasks share the time in the ratio 1:1:4, so none starves,
+// and a task with many short steps does not wait at each for the backlog of another priority.
 enum class TaskPriority : uint8_t { kNormal, kHigh, kHeartbeat };
 
 namespace detail {

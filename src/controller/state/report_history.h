@@ -41,11 +41,13 @@ class ReportHistory {
   TimePoint resumption_time_ = TimePoint::min();
 };
 
-// Sleeps for `interval`. After a stall of this process, and for up to kMaxPostponement while its run queue is
-// long, sleeps until every node has had time to report again: their reports are unread or have timed out.
+// Sleeps for `interval`. After a stall of this process, and for up to kMaxPostponement while the run queue of
+// the reports is long, sleeps until every node has had time to report again: their reports are unread or have
+// timed out. Precondition: the task has the normal priority.
 inline Task<> wait_for_timeout_check(Duration interval) {
   constexpr Duration kMaxQueueDelay = 250ms;
   constexpr Duration kMaxPostponement = 60s;
+  set_task_priority(TaskPriority::kHeartbeat);
   const TimePoint start_time = get_time();
   co_await sleep_for(interval);
   const TimePoint postponement_deadline = get_time() + kMaxPostponement;
@@ -54,6 +56,7 @@ inline Task<> wait_for_timeout_check(Duration interval) {
     co_await sleep_until(wakeup_time);
     is_delayed = get_time() > wakeup_time + kMaxQueueDelay && get_time() < postponement_deadline;
   }
+  set_task_priority(TaskPriority::kNormal);
 }
 
 }  // namespace handoff::controller

@@ -39,6 +39,26 @@ TEST_F(TimeoutCheckTest, WaitsUntilNodesHaveHadTimeToReportWithoutADelay) {
   EXPECT_EQ(measure_wait(3, 1s), kInterval + 3 * (1s + ReportHistory::kMaxReportGap));
 }
 
+TEST_F(TimeoutCheckTest, WaitsBehindABacklogOfReports) {
+  Executor executor(clock);
+  const Executor::Activation activation(executor);
+  TaskScope check;
+  TaskScope reports;
+  check.spawn(wait_for_timeout_check(kInterval));
+  for (int index = 0; index < 100; ++index) {
+    reports.spawn([this]() -> Task<> {
+      set_task_priority(TaskPriority::kHeartbeat);
+      co_await sleep_for(kInterval / 2);
+      clock.time += 10ms;
+    });
+  }
+  executor.run_ready_tasks(1000);
+  clock.time += kInterval;
+  executor.run_ready_tasks(1000);
+  EXPECT_TRUE(reports.empty());
+  EXPECT_EQ(executor.get_next_deadline(), clock.time + ReportHistory::kMaxReportGap);
+}
+
 TEST_F(TimeoutCheckTest, EndsDuringAPermanentOverload) {
   const Duration duration = measure_wait(1000, 1s);
   EXPECT_GT(duration, 60s);

@@ -74,11 +74,11 @@ TEST_F(ExecutorPriorityTest, NormalTasksRunAsLongAsTheLastStepOfHighPriority) {
   EXPECT_THAT(events, ElementsAre(11, 1, 2, 3, 12, 4, 5));
 }
 
-TEST_F(ExecutorPriorityTest, ShortHeartbeatStepsRunAsLongAsTheStepsOfOtherPriorities) {
+TEST_F(ExecutorPriorityTest, HeartbeatsRunFourTimesAsLongAsEachOtherPriority) {
   run_tasks([this] {
     spawn_recorders(TaskPriority::kNormal, {1, 2}, 3ms);
     spawn_recorders(TaskPriority::kHigh, {11, 12}, 3ms);
-    spawn_recorders(TaskPriority::kHeartbeat, {21, 22, 23, 24, 25}, 1ms);
+    spawn_recorders(TaskPriority::kHeartbeat, {21, 22, 23, 24, 25}, 4ms);
   });
   EXPECT_THAT(events, ElementsAre(11, 21, 1, 22, 23, 2, 12, 24, 25));
 }
