@@ -42,6 +42,10 @@ Task<> PlacementMonitor::repair_misplaced_logs() {
     }
     checked_properties = std::move(properties);
     next_check_time = get_time() + context_.options.replica_scan_interval;
+    // The count takes a twentieth of the time of the search.
+    if (repair_.get_health_tracker().compute_health().misplaced_log_count() == 0) {
+      continue;
+    }
     for (std::optional<LogId> log_id = LogId(); log_id; log_id = check_logs(*log_id)) {
       co_await sleep_for(0s);
     }

@@ -129,10 +129,14 @@ Task<ReplicaScanner::Listing> ReplicaScanner::list_replicas(const StorageServer&
 }
 
 void ReplicaScanner::create_expectations() {
-  log_ids_.clear();
+  const auto rows = context_.inventory.replica_table.get_rows();
   expectations_.clear();
-  for (const auto& [log_id, log] : context_.inventory.logs) {
-    if (log.record.is_created() && !log.record.is_deleted()) {
+  expectations_.reserve(rows.size());
+  expectation_indexes_.clear();
+  expectation_indexes_.reserve(rows.size());
+  for (const ReplicaTable::Row& row : rows) {
+    const Log& log = *row.log;
+    if (log.record.is_created()) {
       Expectation expected{.membership_number = log.record.membership_number(),
                            .has_lagging_member = !log.lagging_server_ids.empty()};
       std::copy_n(log.indexed_server_ids.begin(),
@@ -141,22 +145,39 @@ void ReplicaScanner::create_expectations() {
         expected.address_version_sum +=
             context_.inventory.servers.at(server_id).get_descriptor().address_version();
       }
-      log_ids_.push_back(log_id);
+      expectation_indexes_.emplace(log.get_id(), expectations_.size());
       expectations_.push_back(expected);
     }
   }
 }
 
 ReplicaScanner::Expectation* ReplicaScanner::find_expectation(LogId log_id) {
-  const auto entry = std::ranges::lower_bound(log_ids_, log_id);
-  return entry == log_ids_.end() || *entry != log_id ? nullptr : &expectations_[entry - log_ids_.begin()];
+  const auto entry = expectation_indexes_.find(log_id);
+  return entry == expectation_indexes_.end() ? nullptr : &expectations_[entry->second];
+}
+
+std::vector<ReplicaScanner::Expectation*> ReplicaScanner::find_expectations(
+    const std::vector<LogId>& log_ids) {
+  std::vector<Expectation*> expectations(log_ids.size());
+  std::ranges::transform(log_ids, expectations.begin(), [this](LogId log_id) {
+    Expectation* const expected = find_expectation(log_id);
+    if (expected != nullptr) {
+      __builtin_prefetch(expected);
+      __builtin_prefetch(&expected->highest_last_position);
+    }
+    return expected;
+  });
+  return expectations;
 }
 
 Task<std::set<uint64_t>> ReplicaScanner::collect_expectations(ServerId server_id) {
   const StorageServer& server = context_.inventory.servers.at(server_id);
   const Listing listing = co_await list_replicas(server);
-  for (const repair::ReplicaSummary& replica : listing.replicas) {
-    Expectation* expected = find_expectation(replica.log_id);
+  std::vector<LogId> log_ids(listing.replicas.size());
+  std::ranges::transform(listing.replicas, log_ids.begin(), &repair::ReplicaSummary::log_id);
+  const std::vector<Expectation*> expectations = find_expectations(log_ids);
+  for (size_t index = 0; const repair::ReplicaSummary& replica : listing.replicas) {
+    Expectation* const expected = expectations[index++];
     const bool is_expected = expected != nullptr &&
                              replica.membership_number <= expected->membership_number &&
                              contains_value(expected->member_ids, server_id);
@@ -232,15 +253,27 @@ Task<> ReplicaScanner::adopt_membership(const StorageServer& server, LogId log_i
 }
 
 void ReplicaScanner::check_replicas(const StorageServer& server, const Listing& listing) {
-  for (const LogId log_id : server.log_ids) {
-    const Expectation* expected = find_expectation(log_id);
+  const std::vector<LogId> log_ids(server.log_ids.begin(), server.log_ids.end());
+  const std::vector<Expectation*> expectations = find_expectations(log_ids);
+  std::vector<Log*> logs(log_ids.size());
+  std::ranges::transform(log_ids, logs.begin(), [this](LogId log_id) {
+    Log& log = context_.inventory.logs.at(log_id);
+    __builtin_prefetch(&log.live_bytes);
+    __builtin_prefetch(&log.seen_position);
+    return &log;
+  });
+  auto replica = listing.replicas.begin();
+  for (size_t index = 0; index < log_ids.size(); ++index) {
+    const LogId log_id = log_ids[index];
+    const Expectation* const expected = expectations[index];
     if (expected == nullptr || !listing.shard_indexes.contains(server.get_shard_index(log_id))) {
       continue;
     }
-    Log& log = context_.inventory.logs.at(log_id);
+    Log& log = *logs[index];
     log.seen_position = std::max(log.seen_position, expected->position);
-    const auto replica =
-        std::ranges::lower_bound(listing.replicas, log_id, {}, &repair::ReplicaSummary::log_id);
+    while (replica != listing.replicas.end() && replica->log_id < log_id) {
+      ++replica;
+    }
     const bool is_available = replica != listing.replicas.end() && replica->log_id == log_id &&
                               replica->last >= expected->position &&
                               replica->trust == wire::REPLICA_TRUST_CONFIRMED;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "controller/placement/replica_placement.h"
 #include "controller/storage/storage_repair.h"
@@ -53,6 +54,8 @@ class ReplicaScanner {
   Task<ServerIds> scan_servers();
   void create_expectations();
   Expectation* find_expectation(LogId log_id);
+  // A loop of nothing but lookups lets the CPU overlap their cache misses.
+  std::vector<Expectation*> find_expectations(const std::vector<LogId>& log_ids);
   Task<Listing> list_replicas(const StorageServer& server) const;
   // Returns the shards that have answered.
   Task<std::set<uint64_t>> collect_expectations(ServerId server_id);
@@ -73,9 +76,9 @@ class ReplicaScanner {
   std::optional<Future<ServerIds>> validating_scan_;
   // A shard that was online did not answer in the last scan.
   bool has_failed_listing_ = false;
-  // Both have one element for each log, in ascending ID order.
-  std::vector<LogId> log_ids_;
+  // One for each log. No element is added or erased during a scan.
   std::vector<Expectation> expectations_;
+  boost::unordered_flat_map<LogId, size_t, std::hash<LogId>> expectation_indexes_;
   UnrecordedLogs unrecorded_logs_;
   // Those that the running scan has found.
   UnrecordedLogs next_unrecorded_logs_;

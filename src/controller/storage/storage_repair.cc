@@ -72,6 +72,10 @@ void StorageRepair::request_repair(LogId log_id) {
 }
 
 void StorageRepair::update_ranks(const StorageServer& server) {
+  // After a failover, every server changes its state while the API waits for the first reports.
+  if (std::ranges::all_of(queues_, [](const auto& entry) { return entry.second.size() == 0; })) {
+    return;
+  }
   for (const LogId log_id : server.log_ids) {
     update_rank(log_id);
   }

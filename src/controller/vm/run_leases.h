@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "controller/context/context.h"
 
 namespace handoff::controller {
@@ -52,7 +54,7 @@ class RunLeases {
   TimePoint inherited_end_time_;
   uint64_t duration_batch_count_ = 0;
   // Of the hosts that have reported in this term.
-  std::map<std::string, Lease> leases_;
+  boost::unordered_flat_map<std::string, Lease> leases_;
   TaskScope tasks_;
 };
 
