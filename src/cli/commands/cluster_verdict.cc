@@ -76,8 +76,15 @@ Verdict judge_cluster(const v1::ClusterStatus& status, bool is_local_cluster,
   if (status.catalog().is_read_only()) {
     problems.emplace(kCritical, "the catalog is read-only; see 'handoff catalog show'");
   }
+  std::vector<std::string> warnings(status.warnings().begin(), status.warnings().end());
+  const auto erase_warnings = [&](std::string_view prefix) {
+    std::erase_if(warnings, [&](const std::string& warning) { return warning.starts_with(prefix); });
+  };
   for (const std::string& zone : status.lost_zones()) {
-    problems.emplace(kDegraded, fmt::format("zone {} is lost", zone));
+    erase_warnings(problems.emplace(kDegraded, fmt::format("zone {} is lost", zone))->second);
+  }
+  if (is_local_cluster) {
+    erase_warnings("all storage servers are on one machine");
   }
   const v1::ReplicaHealth& health = status.replica_health();
   add_count(kCritical, status.down_vm_count(), "VMs that should run and are not served");
@@ -94,10 +101,8 @@ Verdict judge_cluster(const v1::ClusterStatus& status, bool is_local_cluster,
   add_count(kDegraded, health.degraded_log_count(),
             "storage logs with a missing, lagging or misplaced replica");
   add_count(kWarning, status.marked_vm_count(), "VMs that wait for 'handoff cluster start'");
-  for (const std::string& warning : status.warnings()) {
-    if (!is_local_cluster || !warning.starts_with("all storage servers are on one machine")) {
-      problems.emplace(kWarning, warning);
-    }
+  for (const std::string& warning : warnings) {
+    problems.emplace(kWarning, warning);
   }
   Verdict verdict{.severity = problems.empty() ? kHealthy : problems.begin()->first};
   for (auto& [severity, text] : problems) {

@@ -50,7 +50,8 @@ def test_a_rollout_waits_for_a_lost_zone_and_fails_none_of_its_hosts(make_cluste
         wait_until(lambda: list_rollout_hosts(cluster)[1]["is_zone_lost"], "host-1 waits for its zone")
         command.end_run("host-2")
         wait_for_states(cluster, "done", "unhealthy", "done", "pending")
-        assert "zone zone-1 is lost" in cluster.run_json("cluster", "status")["problems"]
+        problems = cluster.run_json("cluster", "status")["problems"]
+        assert [problem for problem in problems if "is lost" in problem] == ["zone zone-1 is lost"]
         assert command.list_hosts() == ["host-0", "host-1", "host-2"]
         cluster.start()
         assert json.loads(runner.communicate()[0])["progress"] == "4/4 done"
