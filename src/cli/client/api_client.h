@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <functional>
+#include <future>
 #include <memory>
 #include <mutex>
 #include <type_traits>
@@ -44,16 +45,31 @@ class ApiClient {
     return response;
   }
 
+  // Calls visit_page with each page, whose next_page_token is cleared. Another thread fetches the next page
+  // meanwhile.
+  template <typename Request, typename Response>
+  Result<> visit_pages(const Method<Request, Response>& method, std::type_identity_t<Request> request,
+                       const std::invocable<const Response&> auto& visit_page) const {
+    ASSIGN_OR_RETURN(Response page, call(method, request));
+    if constexpr (requires { request.page_token(); }) {
+      while (!page.next_page_token().empty()) {
+        request.set_page_token(std::exchange(*page.mutable_next_page_token(), ""));
+        auto next_page = std::async(std::launch::async, [&] { return call(method, request); });
+        visit_page(std::exchange(page, Response()));
+        ASSIGN_OR_RETURN(page, next_page.get());
+      }
+    }
+    visit_page(page);
+    return {};
+  }
+
   // Returns the concatenation of all pages.
   template <typename Request, typename Response>
   Result<Response> list_all(const Method<Request, Response>& method,
                             std::type_identity_t<Request> request = {}) const {
     Response list;
-    do {
-      ASSIGN_OR_RETURN(Response page, call(method, request));
-      request.set_page_token(std::exchange(*page.mutable_next_page_token(), ""));
-      list.MergeFrom(page);
-    } while (!request.page_token().empty());
+    RETURN_IF_ERROR(
+        visit_pages(method, std::move(request), [&](const Response& page) { list.MergeFrom(page); }));
     return list;
   }
 

@@ -207,8 +207,14 @@ class FieldSelection {
 
 }  // namespace
 
-Json encode_selected_fields(const Message& message, const std::vector<std::string>& paths) {
-  return FieldSelection(*message.GetDescriptor(), paths).encode_fields(message);
+void visit_encoded_elements(const Message& list, const std::vector<std::string>& paths,
+                            const std::function<void(const Json&)>& visit_element) {
+  const FieldDescriptor* const field = list.GetDescriptor()->field(0);
+  const FieldSelection selection(*field->message_type(), paths);
+  const google::protobuf::Reflection& reflection = *list.GetReflection();
+  for (int index = 0; index < reflection.FieldSize(list, field); ++index) {
+    visit_element(selection.encode_fields(reflection.GetRepeatedMessage(list, field, index)));
+  }
 }
 
 Json encode_message(const Message& message) {

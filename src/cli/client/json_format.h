@@ -2,6 +2,7 @@
 
 #include <google/protobuf/message.h>
 
+#include <functional>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <vector>
@@ -18,8 +19,9 @@ using Json = nlohmann::ordered_json;
 // drain_seconds, drain_floor_seconds, dirty_bytes_at_start and base_refetch_bytes. A Migration and a
 // StorageServer have the fields of their `status` at the top level.
 Json encode_message(const google::protobuf::Message& message);
-// Like encode_message, but it may omit what no path leads to. A path has dots between its keys, and continues
-// in each element of an array: "vms.spec.name".
-Json encode_selected_fields(const google::protobuf::Message& message, const std::vector<std::string>& paths);
+// Encodes the elements of the first field of `list` one at a time, like encode_message. It may omit what no
+// path leads to. A path has dots between its keys, and continues in each element of an array: "spec.name".
+void visit_encoded_elements(const google::protobuf::Message& list, const std::vector<std::string>& paths,
+                            const std::function<void(const Json&)>& visit_element);
 
 }  // namespace handoff::client

@@ -106,9 +106,10 @@ Output add_verdict(Output output, const Verdict& verdict) {
     text += fmt::format("  - {}\n", problem);
   }
   text += "\n" + output.hide_in_text({"warnings", "controller_error"}).format_text();
-  return output.set_field("verdict", get_severity_name(verdict.severity))
+  output.set_field("verdict", get_severity_name(verdict.severity))
       .set_field("problems", verdict.problems)
-      .set_text(text);
+      .set_text(std::move(text));
+  return output;
 }
 
 }  // namespace
@@ -121,7 +122,7 @@ Result<Output> get_cluster_status(client::ClientConfig config) {
       {"REASON", "reason"}};
   if (!cluster::is_existing_path(config.local_cluster_directory)) {
     ASSIGN_OR_RETURN(const v1::ClusterStatus status, query_controller(config, std::nullopt));
-    return add_verdict(Output(status).set_columns("nodes", columns),
+    return add_verdict(std::move(Output(status).set_columns("nodes", columns)),
                        judge_cluster(status, /*is_local_cluster=*/false, config.controller_addresses.size()));
   }
   ASSIGN_OR_RETURN(const auto local_cluster, cluster::LocalCluster::open(config.local_cluster_directory));

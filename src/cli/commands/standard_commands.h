@@ -89,8 +89,15 @@ Command make_list_command(std::string help, const client::Method<Request, Respon
           .run = [method, columns, filter](Invocation& invocation) -> Result<Output> {
             Request request;
             filter.fill_request(invocation, request);
-            ASSIGN_OR_RETURN(const Response list, invocation.call(method, request));
-            return invocation.is_json() ? Output(list) : Output::create_table(list, columns);
+            if (invocation.is_json()) {
+              ASSIGN_OR_RETURN(const Response list, invocation.call(method, request));
+              return Output(list);
+            }
+            ASSIGN_OR_RETURN(const client::ApiClient* const client, invocation.get_client());
+            Table table(columns);
+            RETURN_IF_ERROR(
+                client->visit_pages(method, request, [&](const Response& page) { table.add_rows(page); }));
+            return Output().set_text(table.format_text());
           }};
 }
 

@@ -18,17 +18,6 @@ Output::Output(Output&& other) noexcept = default;
 Output& Output::operator=(Output&& other) noexcept = default;
 Output::~Output() = default;
 
-Output Output::create_table(const google::protobuf::Message& list, const Columns& columns) {
-  const std::string& key = list.GetDescriptor()->field(0)->name();
-  std::vector<std::string> paths;
-  for (const Column& column : columns) {
-    paths.push_back(key + '.' + column.path);
-  }
-  Output output(client::encode_selected_fields(list, paths));
-  output.set_columns(key, columns);
-  return output;
-}
-
 Output& Output::set_field(const std::string& key, const Value& value) {
   std::visit([&](const auto& alternative) { (*object_)[key] = alternative; }, value);
   return *this;
@@ -60,11 +49,15 @@ Output& Output::set_error(Error error) {
 }
 
 std::string Output::format_json() const {
-  Json document = *object_;
-  if (error_) {
-    document["error"] = {{"code", get_error_name(error_->code)}, {"message", error_->message}};
+  const auto dump_document = [](const Json& document) {
+    return document.dump(2, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace) + "\n";
+  };
+  if (!error_) {
+    return dump_document(*object_);
   }
-  return document.dump(2, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace) + "\n";
+  Json document = *object_;
+  document["error"] = {{"code", get_error_name(error_->code)}, {"message", error_->message}};
+  return dump_document(document);
 }
 
 std::string Output::format_text() const { return text_ ? *text_ : format_document(*object_, layout_); }

@@ -22,9 +22,6 @@ class Output {
   Output& operator=(Output&& other) noexcept;
   ~Output();
 
-  // For the text form only: the first field of `list` as a table. It encodes only what `columns` show.
-  static Output create_table(const google::protobuf::Message& list, const Columns& columns);
-
   Output& set_field(const std::string& key, const Value& value);
   // Appends the fields of `row` to the array `key`.
   Output& append_row(const std::string& key, const Output& row);

@@ -1,5 +1,6 @@
 #include "cli/framework/text_format.h"
 
+#include <fmt/compile.h>
 #include <fmt/format.h>
 
 #include <boost/algorithm/string/erase.hpp>
@@ -44,37 +45,54 @@ void append_fields(const std::string& path, const Json& value, Rows& rows) {
   }
 }
 
-Rows make_table(const Json& elements, const Columns& columns) {
-  Rows rows(elements.size() + 1);
-  for (const Column& column : columns) {
-    rows.front().push_back(column.header);
-    for (size_t index = 0; index < elements.size(); ++index) {
-      const Json* value = report::find_field(elements[index], column.path);
-      const std::string text = value != nullptr ? format_value(column.path, *value) : "";
-      rows[index + 1].push_back(text.empty() ? "-" : text);
-    }
+std::string format_rows(const Rows& rows) {
+  std::string text;
+  for (const std::string& line : align_rows(rows)) {
+    text.append(line).push_back('\n');
   }
-  return rows;
+  return text;
 }
 
 }  // namespace
 
+Table::Table(Columns columns) : columns_(std::move(columns)), rows_(1) {
+  std::ranges::transform(columns_, std::back_inserter(rows_.front()), &Column::header);
+}
+
+void Table::add_row(const Json& object) {
+  std::ranges::transform(columns_, rows_.emplace_back(columns_.size()).begin(), [&](const Column& column) {
+    const Json* value = report::find_field(object, column.path);
+    std::string text = value != nullptr ? format_value(column.path, *value) : "";
+    return text.empty() ? "-" : std::move(text);
+  });
+}
+
+void Table::add_rows(const google::protobuf::Message& list) {
+  std::vector<std::string> paths(columns_.size());
+  std::ranges::transform(columns_, paths.begin(), &Column::path);
+  client::visit_encoded_elements(list, paths, [this](const Json& element) { add_row(element); });
+}
+
+std::string Table::format_text() const { return format_rows(rows_); }
+
 std::string format_document(const Json& document, const TextLayout& layout) {
-  std::vector<Rows> sections(1);
+  Rows fields;
+  std::vector<Table> tables;
   for (const auto& [key, value] : document.items()) {
-    if (const auto table = layout.tables.find(key); table == layout.tables.end()) {
+    if (const auto columns = layout.tables.find(key); columns == layout.tables.end()) {
       if (!layout.hidden_fields.contains(key)) {
-        append_fields(key, value, sections.front());
+        append_fields(key, value, fields);
       }
     } else if (!value.empty() || document.size() == 1) {
-      sections.push_back(make_table(value, table->second));
+      Table& table = tables.emplace_back(columns->second);
+      for (const Json& element : value) {
+        table.add_row(element);
+      }
     }
   }
-  std::string text;
-  for (const Rows& rows : sections) {
-    if (!rows.empty()) {
-      text += fmt::format("{}{}\n", text.empty() ? "" : "\n", fmt::join(align_rows(rows), "\n"));
-    }
+  std::string text = format_rows(fields);
+  for (const Table& table : tables) {
+    text += (text.empty() ? "" : "\n") + table.format_text();
   }
   return text;
 }
@@ -89,11 +107,13 @@ std::vector<std::string> align_rows(const Rows& rows) {
     }
   }
   std::vector<std::string> lines;
+  fmt::memory_buffer buffer;
   for (const auto& row : rows) {
-    std::string& line = lines.emplace_back();
+    buffer.clear();
     for (size_t index = 0; index < row.size(); ++index) {
-      fmt::format_to(std::back_inserter(line), "{:<{}}", row[index], widths[index] + kColumnGap);
+      fmt::format_to(fmt::appender(buffer), FMT_COMPILE("{:<{}}"), row[index], widths[index] + kColumnGap);
     }
+    std::string& line = lines.emplace_back(buffer.data(), buffer.size());
     line.erase(line.find_last_not_of(' ') + 1);
   }
   return lines;

@@ -17,6 +17,22 @@ struct Column {
 
 using Columns = std::vector<Column>;
 
+// Keeps only the text of its cells.
+class Table {
+ public:
+  explicit Table(Columns columns);
+
+  void add_row(const client::Json& object);
+  // Adds the elements of the first field of `list`. It encodes only what the columns show.
+  void add_rows(const google::protobuf::Message& list);
+  std::string format_text() const;
+
+ private:
+  Columns columns_;
+  // The first one has the headers.
+  std::vector<std::vector<std::string>> rows_;
+};
+
 // The keys are top-level fields.
 struct TextLayout {
   // Arrays of objects that are shown as tables.

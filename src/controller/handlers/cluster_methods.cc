@@ -46,18 +46,21 @@ Task<Result<v1::ClusterStatus>> get_cluster_status(LeadershipTerm& term, const w
   co_return status;
 }
 
-Result<v1::Leader> check_leader(LeadershipTerm& term, const wire::Empty& /*request*/) {
+// It precedes every call of a client. Its answer shows no record, so it waits for no commit.
+Task<Result<>> check_leader(LeadershipTerm& term, ApiStream& stream) {
+  wire::Empty request;
+  CO_RETURN_IF_ERROR(co_await stream.read_message(request));
   v1::Leader leader;
   leader.set_command_id(term.commands.issue_id());
   const std::vector<std::string>& addresses = term.directory.get_api_addresses();
   leader.mutable_controller_addresses()->Assign(addresses.begin(), addresses.end());
-  return leader;
+  co_return co_await stream.write_message(leader);
 }
 
 }  // namespace
 
 void add_cluster_methods(ApiRouter& router) {
-  router.add_method("CheckLeader", check_leader);
+  router.add_streaming_method("CheckLeader", check_leader);
   router.add_method("GetClusterStatus", get_cluster_status);
 }
 

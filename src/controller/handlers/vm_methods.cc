@@ -7,6 +7,8 @@ namespace {
 
 // During a wave, each page waits for the commit of the changes that it shows.
 constexpr size_t kMaxVmPageSize = kMiB;
+// Commits and other queries run between the parts of a page.
+constexpr size_t kVmPagePartSize = 32 * kKiB;
 constexpr Duration kPowerButtonTimeout = 20s;
 // Above the timeouts with which the host waits for QEMU.
 constexpr Duration kPowerButtonCallTimeout = 10s;
@@ -27,13 +29,18 @@ Task<Result<v1::Vm>> create_vm(LeadershipTerm& term, const v1::CreateVmRequest& 
                                                        create_and_start_vm(term, request, attempt));
 }
 
-Result<v1::VmList> list_vms(LeadershipTerm& term, const v1::ListRequest& request) {
-  RETURN_IF_ERROR(check_host_filter(term, request));
+Task<Result<v1::VmList>> list_vms(LeadershipTerm& term, const v1::ListRequest& request) {
+  CO_RETURN_IF_ERROR(check_host_filter(term, request));
   v1::VmList list;
   const auto add_vm = [&](const auto& group) { return &(*list.add_vms() = describe_vm(term, *group)); };
   if (request.host().empty()) {
-    fill_page(term.inventory.vms, request.page_token(), list, add_vm, kMaxVmPageSize);
-    return list;
+    size_t size = fill_page(term.inventory.vms, request.page_token(), list, add_vm, kVmPagePartSize);
+    while (!list.next_page_token().empty() && size + kVmPagePartSize <= kMaxVmPageSize) {
+      co_await sleep_for(0s);
+      const std::string last_name = std::exchange(*list.mutable_next_page_token(), "");
+      size += fill_page(term.inventory.vms, last_name, list, add_vm, kVmPagePartSize);
+    }
+    co_return std::move(list);
   }
   std::map<std::string, const Group*> host_vms;
   for (const GroupId group_id : term.inventory.hosts.at(request.host())->group_ids) {
@@ -43,7 +50,7 @@ Result<v1::VmList> list_vms(LeadershipTerm& term, const v1::ListRequest& request
     }
   }
   fill_page(host_vms, request.page_token(), list, add_vm);
-  return list;
+  co_return std::move(list);
 }
 
 Result<v1::Vm> get_vm(LeadershipTerm& term, const v1::NameRequest& request) {
