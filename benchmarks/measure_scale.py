@@ -12,7 +12,7 @@ from typing import Any, Iterator
 from data_path.system import REPOSITORY, run_command
 from scale.aged_pool import measure_aged_pool
 from scale.aged_read import measure_aged_read
-from scale.control_plane import PHASE_NAMES, ROLLOUT_PHASE_NAME, measure_control_plane
+from scale.control_plane import OPTIONAL_PHASE_NAMES, PHASE_NAMES, measure_control_plane
 from scale.large_pool import measure_large_pool
 from scale.missed_write import measure_missed_write
 from scale.rebuild import measure_rebuild
@@ -55,7 +55,7 @@ def parse_arguments() -> argparse.Namespace:
     control_plane = commands.add_parser(
         "control-plane", help="controllers with stub nodes; uses the loopback ports 7000 to 7502")
     control_plane.add_argument("--host-count", type=int, default=2000, help="a tenth as many servers")
-    control_plane.add_argument("--phases", nargs="+", choices=[*PHASE_NAMES, ROLLOUT_PHASE_NAME],
+    control_plane.add_argument("--phases", nargs="+", choices=[*PHASE_NAMES, *OPTIONAL_PHASE_NAMES],
                                default=list(PHASE_NAMES))
     control_plane.add_argument("--aged-witnesses", action="store_true",
                                help="each host has a witness of every storage shard")

@@ -1,5 +1,6 @@
 """The controller's CPU time, failovers and query latencies in a large fleet, idle and in a wave."""
 import json
+import os
 import resource
 import statistics
 import subprocess
@@ -11,11 +12,12 @@ from typing import Any
 
 from data_path.system import read_process_field
 
+from .overload import measure_overload
 from .stub_cluster import CONTROLLER_NAMES, StubCluster, run_stub_cluster
 
 PHASE_NAMES = ("idle", "wave", "failover", "failover-in-wave")
-# It takes minutes, so it runs only on request.
-ROLLOUT_PHASE_NAME = "rollout"
+# These take long, so they run only on request.
+OPTIONAL_PHASE_NAMES = ("overload-in-wave", "rollout")
 QUERIES = {"cluster_status_seconds": ("cluster", "status"), "vm_list_seconds": ("vm", "list")}
 QUERY_INTERVAL_SECONDS = 0.5
 # One interval of the replica scan.
@@ -132,9 +134,11 @@ def measure_phase(cluster: StubCluster, phase: str, wave_host_indexes: range) ->
                  "reload_count": "loaded the replayed records"}
     initial_counts = {key: cluster.count_controller_log_lines(text) for key, text in log_texts.items()}
     killed_leader = cluster.find_leader() if phase.startswith("failover") else None
-    if phase.endswith("wave"):
+    if phase == "overload-in-wave":
+        result = measure_overload(cluster, wave_host_indexes)
+    elif phase.endswith("wave"):
         result = measure_wave(cluster, wave_host_indexes, killed_leader)
-    elif phase == ROLLOUT_PHASE_NAME:
+    elif phase == "rollout":
         result = measure_rollout(cluster, len(wave_host_indexes))
     else:
         result = replace_leader(cluster, killed_leader) if killed_leader else measure_idle_fleet(cluster)
@@ -143,6 +147,7 @@ def measure_phase(cluster: StubCluster, phase: str, wave_host_indexes: range) ->
     host_indexes = result["stubs"].pop("host_indexes")
     result["misplaced_vm_count"] = sum(recorded_hosts[f"vm-{vm_index}"] != f"host-{host_index}"
                                        for vm_index, host_index in enumerate(host_indexes))
+    result["stub_descriptor_count"] = len(os.listdir(f"/proc/{cluster.processes['stubs'].pid}/fd"))
     if killed_leader:
         cluster.start_controller(killed_leader)
     return result | {key: cluster.count_controller_log_lines(text) - initial_counts[key]
