@@ -55,8 +55,6 @@ v1::Disk describe_disk(const Inventory& inventory, const Disk& disk) {
   return description;
 }
 
-namespace {
-
 Result<> validate_disk_size(uint64_t size) {
   if (size == 0 || size % kSectorSize != 0 || size > kMaxDiskSize) {
     return make_error(size > kMaxDiskSize ? ErrorCode::kLimitExceeded : ErrorCode::kInvalidArgument,
@@ -66,13 +64,20 @@ Result<> validate_disk_size(uint64_t size) {
   return {};
 }
 
+Result<> check_disk_name_is_unused(const Inventory& inventory, const std::string& name) {
+  RETURN_IF_ERROR(validate_name("disk", name));
+  if (inventory.disks.contains(name)) {
+    return make_error(ErrorCode::kAlreadyExists, "disk {} already exists", name);
+  }
+  return {};
+}
+
+namespace {
+
 Result<> record_new_disk(LeadershipTerm& term, const v1::CreateDiskRequest& request,
                          CommandAttempt& attempt) {
   Inventory& inventory = term.inventory;
-  RETURN_IF_ERROR(validate_name("disk", request.name()));
-  if (inventory.disks.contains(request.name())) {
-    return make_error(ErrorCode::kAlreadyExists, "disk {} already exists", request.name());
-  }
+  RETURN_IF_ERROR(check_disk_name_is_unused(inventory, request.name()));
   if (!request.base_image().empty() && !request.snapshot().empty()) {
     return make_error(ErrorCode::kInvalidArgument, "a disk cannot have both `base_image` and `snapshot`");
   }

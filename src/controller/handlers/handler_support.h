@@ -58,6 +58,8 @@ Result<> check_host_filter(const LeadershipTerm& term, const auto& request) {
 v1::Disk describe_disk(const Inventory& inventory, const Disk& disk);
 std::string describe_log(const Inventory& inventory, const stored::Log& log);
 
+Result<> validate_disk_size(uint64_t size);
+Result<> check_disk_name_is_unused(const Inventory& inventory, const std::string& name);
 // Adds the records of a standalone disk and of its logs, which are not created yet.
 // Precondition: the caller is inside a batch, and no disk has the name.
 Result<Disk*> add_disk_records(LeadershipTerm& term, const std::string& name, uint64_t size,
