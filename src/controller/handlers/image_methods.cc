@@ -1,6 +1,9 @@
+// The methods for images, and those that stream the data of a volume.
+
 #include "controller/handlers/export_source.h"
 #include "controller/handlers/handler_support.h"
 #include "controller/state/layer_chain.h"
+#include "controller/storage/volume_usage.h"
 
 namespace handoff::controller {
 namespace {
@@ -75,6 +78,67 @@ Result<const Image*> find_imported_image(const LeadershipTerm& term, const Comma
 Task<Result<std::string>> resume_import(LeadershipTerm& term, CommandAttempt& attempt) {
   CO_ASSIGN_OR_RETURN(const Image* const image, find_imported_image(term, attempt));
   co_return describe_image(term.inventory, *image).SerializeAsString();
+}
+
+// The data becomes a layer, and the batch that seals it adds the disk.
+Task<Result<std::string>> write_imported_disk(LeadershipTerm& term, ApiStream& stream,
+                                              v1::ImageHeader header) {
+  Inventory& inventory = term.inventory;
+  const uint64_t size = header.size() > kMaxDiskSize ? header.size() : align_up(header.size(), kSectorSize);
+  CO_RETURN_IF_ERROR(check_disk_name_is_unused(inventory, header.name()));
+  CO_RETURN_IF_ERROR(validate_disk_size(size));
+  CO_RETURN_IF_ERROR(check_overcommit(term.context, size));
+  stored::Layer prototype;
+  prototype.set_disk(header.name());
+  v1::Disk description;
+  const auto add_disk = [&](Layer& layer) -> Result<> {
+    ASSIGN_OR_RETURN(const Disk* const disk,
+                     add_disk_records(term, header.name(), size, {.layer_id = layer.get_id()}));
+    inventory.edit_record(layer)->set_disk_id(get_disk_id(disk->record));
+    description = describe_disk(inventory, *disk);
+    return {};
+  };
+  uint64_t data_bytes = 0;
+  const auto read_and_count = [&]() -> Task<Result<std::optional<v1::DataChunk>>> {
+    CO_ASSIGN_OR_RETURN(std::optional<v1::DataChunk> chunk, co_await read_chunk(stream));
+    data_bytes += chunk ? align_up(chunk->data().size(), kSectorSize) : 0;
+    co_return std::move(chunk);
+  };
+  CO_RETURN_IF_ERROR(co_await term.layer_writer.write_layer(prototype, size, read_and_count, add_disk));
+  description.set_used_bytes(data_bytes);
+  co_return description.SerializeAsString();
+}
+
+Task<Result<std::string>> receive_disk(LeadershipTerm& term, ApiStream& stream, v1::ImageHeader header) {
+  CO_ASSIGN_OR_RETURN(std::string response, co_await term.disk_creations.run_exclusively(
+                                                header.name(), write_imported_disk(term, stream, header)));
+  // After a failure, the first use of the disk creates them.
+  std::ignore = co_await term.logs.create_logs(
+      decode_ids<LogId>(term.inventory.disks.at(header.name()).record.volume().log_ids()));
+  co_return std::move(response);
+}
+
+Task<Result<>> import_disk(LeadershipTerm& term, ApiStream& stream) {
+  v1::ImportImageRequest request;
+  CO_RETURN_IF_ERROR(co_await stream.read_message(request));
+  co_return co_await serve_stream_command<v1::Disk>(term, stream, "ImportDisk", request.header(),
+                                                    receive_disk(term, stream, request.header()));
+}
+
+// The import has held the lock of the name, so no other command has given such a disk a layer since its
+// start.
+Task<Result<std::string>> resume_disk_import(LeadershipTerm& term, CommandAttempt& attempt) {
+  const v1::Command& command = attempt.get_record().status();
+  if (const auto disk = term.inventory.find_disk(command.name())) {
+    const std::vector<const Layer*> chain = list_chain(term.inventory, (*disk)->record);
+    if (!chain.empty() && (*disk)->record.create_time_ns() >= command.start_time_ns() &&
+        chain.back()->record.create_time_ns() >= command.start_time_ns() &&
+        chain.back()->record.disk_id() == get_disk_id((*disk)->record)) {
+      co_return describe_disk(term.inventory, **disk).SerializeAsString();
+    }
+  }
+  co_return make_error(ErrorCode::kFailedPrecondition, "a failover interrupted the import of disk {}",
+                       command.name());
 }
 
 Result<v1::ImageList> list_images(LeadershipTerm& term, const v1::ListRequest& request) {
@@ -181,6 +245,8 @@ Task<Result<std::string>> resume_image_creation(LeadershipTerm& term, CommandAtt
 void add_image_methods(ApiRouter& router) {
   router.add_streaming_method("ImportImage", import_image);
   router.add_resumption("ImportImage", resume_import);
+  router.add_streaming_method("ImportDisk", import_disk);
+  router.add_resumption("ImportDisk", resume_disk_import);
   router.add_streaming_method("CreateImage", create_image);
   router.add_resumption("CreateImage", resume_image_creation);
   router.add_method("ListImages", list_images);
