@@ -145,6 +145,15 @@ Controller::Controller(Runtime& runtime, MetadataStore& store, ControllerOptions
                                              }));
         co_return MigrationReply{std::move(status)};
       });
+  using StartReply = rpc::Reply<wire::DomainStartResponse>;
+  server_.register_handler(wire::kRequestDomainStart, [this](rpc::Call<wire::DomainStartRequest> call) {
+    return run_in_term([this, call = std::move(call)](LeadershipTerm& term) -> Task<Result<StartReply>> {
+      CO_RETURN_IF_ERROR(check_reporter(call.peer, call.message.host()));
+      CO_RETURN_IF_ERROR(co_await check_access(term, Access::kCommand));
+      CO_ASSIGN_OR_RETURN(auto response, term.domain_starts.request_start(call.message));
+      co_return StartReply{std::move(response)};
+    });
+  });
   using StorageReply = rpc::Reply<wire::StorageReportResponse>;
   server_.register_handler(
       wire::kReportStorage, [this](rpc::Call<wire::StorageStatus> call) -> Task<Result<StorageReply>> {

@@ -42,6 +42,9 @@ HostedGroup::~HostedGroup() {
 
 void HostedGroup::open_as_owner(wire::OpenGroupRequest request) {
   life_cycle_.enter_state(Acquiring());
+  if (request.has_libvirt_attachment_id()) {
+    external_start_.emplace();
+  }
   main_task_.spawn(
       run_open(race_tasks(acquire_and_boot(std::move(request)), closing_.fail_after_host_stop())));
 }
@@ -162,6 +165,9 @@ Future<std::optional<SuspendedGroup>> HostedGroup::request_suspend() {
 
 void HostedGroup::request_end(EndRequest request) {
   life_cycle_.request_end(request);
+  if (external_start_) {
+    external_start_->abandoned.set_value(true);
+  }
   update_record();
   convergence_gate_.stop_early_writeback();
   transition_requested_.notify_all();
@@ -302,7 +308,7 @@ Task<Result<>> HostedGroup::acquire_and_boot(wire::OpenGroupRequest request) {
   life_cycle_.enter_state(Booting());
   start_serving();
   if (request.has_vm() && life_cycle_.get_end_request() != EndRequest::kSuspend) {
-    CO_RETURN_IF_ERROR(co_await attachment_.boot_vm(request.vm()));
+    CO_RETURN_IF_ERROR(co_await attachment_.boot_vm(request.vm(), external_start_));
   }
   if (request.has_vm() && life_cycle_.get_end_request() == EndRequest::kSuspend) {
     // The guest has no lease for the restart.

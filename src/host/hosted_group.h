@@ -49,6 +49,8 @@ class HostedGroup {
   // Adopts the VM and reacquires the disks of open_suspended, which are untouched until then.
   void resume_suspended();
   Future<Result<>> get_open_result() const { return opened_; }
+  // Present if libvirt boots or has booted the VM.
+  const std::optional<hypervisor::ExternalStart>& get_external_start() const { return external_start_; }
 
   // Precondition: the group is new or Incoming.
   void receive_handoff(wire::PrepareRequest request);
@@ -129,6 +131,7 @@ class HostedGroup {
   ConsoleArchive& consoles_;
   std::function<void()> destroy_;
   GroupId group_id_;
+  std::optional<hypervisor::ExternalStart> external_start_;
   std::optional<hypervisor::VmExit> vm_exit_;
   // Why the cache has not kept the disks of a live record.
   Result<> restoration_;

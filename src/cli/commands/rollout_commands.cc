@@ -96,6 +96,10 @@ Result<v1::Rollout> make_record(Invocation& invocation) {
   if (invocation.has_argument("--health-exec") && record.health_command().empty()) {
     return invocation.make_usage_error("--health-exec must not be empty");
   }
+  record.set_drain_command(invocation.get_string("--drain-exec"));
+  if (invocation.has_argument("--drain-exec") && record.drain_command().empty()) {
+    return invocation.make_usage_error("--drain-exec must not be empty");
+  }
   record.set_start_deadline_time_ns(get_end_time_ns(invocation).value_or(0));
   record.set_allows_controller_outage(invocation.has_argument("--allow-controller-outage"));
   ASSIGN_OR_RETURN(const client::ClientConfig config, invocation.load_config());
@@ -251,6 +255,9 @@ Command make_start_command() {
        "Storage servers that may be in progress at once, if every log keeps its quorum (default: 1)"},
       {"--soak", kDurationType,
        "Time for which each patched host must run VMs (default: 5m; 3s in a local cluster)"},
+      {"--drain-exec",
+       {"COMMAND", kTextType.validate},
+       "Shell command that makes a cloud manager move its VMs off $HANDOFF_HOST, before the drain"},
       {"--health-exec",
        {"COMMAND", kTextType.validate},
        "Shell command that is repeated until it succeeds, before a host returns to service"},

@@ -40,21 +40,6 @@ HostCommand& get_command(std::optional<HostCommand>& command, const std::string&
   return command ? *command : command.emplace(output_path);
 }
 
-// Returns the path of the command's files without an extension.
-std::string format_output_stem(const RolloutStep& step, const v1::RolloutHost& host) {
-  std::string name = host.name();
-  std::ranges::replace(name, '/', ':');
-  return fmt::format("{}/{}.{}", step.output_directory, name, host.attempt_count());
-}
-
-HostCommand::Environment make_environment(const RolloutStep& step, const v1::RolloutHost& host,
-                                          const v1::Host& status) {
-  return {{"HANDOFF_HOST", get_node_name(host)},
-          {"HANDOFF_HOST_ADDRESS", remove_scheme(status.address())},
-          {"HANDOFF_ROLE", std::string(get_role(host))},
-          {"HANDOFF_ROLLOUT", step.rollout.name()}};
-}
-
 std::string describe_wait(std::string_view cause, const std::vector<pid_t>& pids) {
   constexpr size_t kMaxListedPidCount = 8;
   return fmt::format("{}; waiting for the processes {}", cause,
@@ -286,6 +271,20 @@ Result<std::string> run_health_command(RolloutStep& step, const v1::RolloutHost&
 }
 
 }  // namespace
+
+std::string format_output_stem(const RolloutStep& step, const v1::RolloutHost& host) {
+  std::string name = host.name();
+  std::ranges::replace(name, '/', ':');
+  return fmt::format("{}/{}.{}", step.output_directory, name, host.attempt_count());
+}
+
+HostCommand::Environment make_environment(const RolloutStep& step, const v1::RolloutHost& host,
+                                          const v1::Host& status) {
+  return {{"HANDOFF_HOST", get_node_name(host)},
+          {"HANDOFF_HOST_ADDRESS", remove_scheme(status.address())},
+          {"HANDOFF_ROLE", std::string(get_role(host))},
+          {"HANDOFF_ROLLOUT", step.rollout.name()}};
+}
 
 bool is_command_local(const v1::RolloutHost& host) {
   return host.command_machine() == get_machine_name() &&

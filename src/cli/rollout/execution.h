@@ -6,6 +6,11 @@
 
 namespace handoff::rollout {
 
+// Returns the path of the files of the host's commands, without an extension.
+std::string format_output_stem(const RolloutStep& step, const v1::RolloutHost& host);
+HostCommand::Environment make_environment(const RolloutStep& step, const v1::RolloutHost& host,
+                                          const v1::Host& status);
+
 // Whether this process can see the processes of the host's command.
 bool is_command_local(const v1::RolloutHost& host);
 

@@ -32,6 +32,7 @@ void copy_options(const v1::Rollout& source, v1::Rollout& destination) {
   destination.set_command_timeout_ns(source.command_timeout_ns());
   destination.set_health_timeout_ns(source.health_timeout_ns());
   destination.set_soak_duration_ns(source.soak_duration_ns());
+  destination.set_drain_command(source.drain_command());
   destination.set_health_command(source.health_command());
   destination.set_allows_controller_outage(source.allows_controller_outage());
   set_start_deadline(destination, source.start_deadline_time_ns());

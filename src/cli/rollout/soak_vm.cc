@@ -68,7 +68,8 @@ Result<const v1::Vm*> select_soak_vm(RolloutStep& step, const v1::RolloutHost& h
     }
     RETURN_IF_ERROR(list);
     for (const v1::Vm& vm : (*list)->vms()) {
-      if (vm.state() == v1::VM_STATE_RUNNING && has_required_bridges(host, vm) &&
+      if (vm.state() == v1::VM_STATE_RUNNING && !vm.spec().has_external_management() &&
+          has_required_bridges(host, vm) &&
           (capacity_bytes == 0 || reported.vm_memory_bytes() + vm.spec().memory_bytes() <= capacity_bytes) &&
           (best_vm == nullptr || get_rank(vm, source) < best_rank)) {
         best_vm = &vm;

@@ -28,7 +28,7 @@ Result<const VmSummary*> RolloutStep::fetch_vm_summary() {
     VmSummary& summary = observations.vm_summary.emplace();
     summary.remaining_lifetime = list.vms_size() / kVmCountPerSecond * 1s;
     for (const v1::Vm& vm : list.vms()) {
-      summary.has_running_vm |= is_running(vm);
+      summary.has_running_vm |= is_running(vm) && !vm.spec().has_external_management();
       for (const wire::BridgeRequirement& requirement : wire::list_bridge_requirements(vm.spec().qemu())) {
         VmSummary::BridgeUse& use = summary.bridge_uses[requirement.SerializeAsString()];
         use.requirement = requirement;

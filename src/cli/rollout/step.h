@@ -27,6 +27,7 @@ struct HostObservation {
 
   // While draining: another host of the rollout has been out of service meanwhile.
   bool has_shared_capacity = false;
+  std::optional<HostCommand> drain_command;
 
   // While executing or waiting for health.
   std::optional<HostCommand> command;
@@ -68,6 +69,7 @@ struct VmSummary {
 
   // By the serialized requirement.
   std::map<std::string, BridgeUse> bridge_uses;
+  // Of the VMs that a rollout may migrate.
   bool has_running_vm = false;
   // Later steps reuse it for this long, which is proportional to the cost of listing the VMs.
   Duration remaining_lifetime = 0s;

@@ -2,6 +2,7 @@
 
 #include "cli/client/drain_format.h"
 #include "cli/rollout/admission.h"
+#include "cli/rollout/drain_command.h"
 #include "cli/rollout/execution.h"
 #include "cli/rollout/quorum_check.h"
 #include "cli/rollout/record.h"
@@ -25,9 +26,16 @@ Result<bool> check_drain_start(RolloutStep& step, v1::RolloutHost& host) {
 
 // Each host has its own drain, which ends, fails and is cancelled independently.
 Result<> start_drain(RolloutStep& step, v1::RolloutHost& host) {
+  ASSIGN_OR_RETURN(const DrainCommandState command_state, poll_drain_command(step, host));
+  if (command_state == DrainCommandState::kRunningOrFailed) {
+    return {};
+  }
   ASSIGN_OR_RETURN(const bool may_start, check_drain_start(step, host));
   if (!may_start) {
     return {};
+  }
+  if (command_state == DrainCommandState::kNotStarted) {
+    return start_drain_command(step, host);
   }
   v1::DrainRequest request = step.rollout.drain_options();
   request.add_hosts(host.name());

@@ -118,8 +118,8 @@ std::string get_vm_reason(const TermContext& context, const Group& group) {
   if (const auto last_host = context.inventory.find_host(group.record.vm().qemu().domain().host_name());
       last_host && !group.record.should_run() &&
       std::ranges::count((*last_host)->unmanaged_domains, group.get_name()) > 0) {
-    return fmt::format("libvirt runs the domain on host {} without handoff; 'vm start' takes it over",
-                       (*last_host)->get_name());
+    return fmt::format("libvirt runs the domain on host {} without handoff; '{}' takes it over",
+                       (*last_host)->get_name(), get_takeover_command(group.record));
   }
   return group.reason.empty() && group.record.should_run() ? describe_crashes(group) : group.reason;
 }

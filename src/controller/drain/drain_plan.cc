@@ -47,7 +47,8 @@ bool is_unreachable(const Host& host) {
 
 bool is_movable(const Group& group, const Host& source) {
   return group.record.has_vm() && source.is_reporting() && !is_unreachable(source) &&
-         !source.stall_reasons.contains(group.get_id()) && check_vm_is_portable(group.record);
+         !source.stall_reasons.contains(group.get_id()) && check_vm_is_portable(group.record) &&
+         !is_externally_managed(group.record);
 }
 
 CapacityReservations::Claims list_claims(const Inventory& inventory, const v1::DrainRequest& request,
@@ -197,7 +198,7 @@ Task<Result<v1::DrainPlan>> plan_drain(const TermContext& context, HostClient& h
       if (const Result<> move =
               plan_move(current_hosts, selector, reservations, *changed_names, *group, source, plan);
           !move) {
-        add_blocker(status, group->get_kind(), group->get_name(), move.error().message);
+        add_blocker(status, get_blocker_kind(*group), group->get_name(), move.error().message);
       }
     }
     const double measured_rate = loads.contains(name) ? loads.at(name).link_bytes_per_second() : 0;

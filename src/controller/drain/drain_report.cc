@@ -93,6 +93,10 @@ void add_unmanaged_domain(v1::DrainHost& status, const std::string& name) {
               "libvirt runs the domain without handoff; adopt, migrate or stop it");
 }
 
+std::string get_blocker_kind(const Group& group) {
+  return is_externally_managed(group.record) ? "domain" : group.get_kind();
+}
+
 std::string describe_blocking_group(const Group& group, const Host& host) {
   if (!group.record.has_vm()) {
     return fmt::format("the standalone disk is exported by host {}; transfer or detach it", host.get_name());
@@ -103,6 +107,9 @@ std::string describe_blocking_group(const Group& group, const Host& host) {
   if (group.migration) {
     return fmt::format("migration {} has no outcome yet: {}", group.migration->id(),
                        group.migration->status().reason());
+  }
+  if (const Result<> check = check_not_externally_managed(group.record); !check) {
+    return check.error().message;
   }
   if (const Result<> portable = check_vm_is_portable(group.record); !portable) {
     return portable.error().message;

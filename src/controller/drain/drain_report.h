@@ -36,5 +36,7 @@ v1::Drain summarize_drain(const TermContext& context, const Drain& drain,
                           const std::function<v1::DrainHost(const std::string&)>& describe_host);
 
 void add_unmanaged_domain(v1::DrainHost& status, const std::string& name);
+// The kind "vm" is for a VM that a drain could move.
+std::string get_blocker_kind(const Group& group);
 
 }  // namespace handoff::controller

@@ -5,6 +5,7 @@
 #include "base/io/backoff.h"
 #include "controller/drain/drain_order.h"
 #include "controller/drain/drain_report.h"
+#include "controller/state/group_record.h"
 #include "controller/state/layer_chain.h"
 #include "controller/state/vm_crashes.h"
 #include "protocol/enum_names.h"
@@ -79,7 +80,8 @@ bool HostDrain::has_free_slot(TimePoint& wake_time) const {
 }
 
 bool HostDrain::needs_migration(const Group& group) const {
-  if (!group.record.should_run() || group.record.owner().host() != host_->get_name()) {
+  if (!group.record.should_run() || group.record.owner().host() != host_->get_name() ||
+      is_externally_managed(group.record)) {
     return false;
   }
   const auto attempts = attempts_.find(group.get_name());
@@ -342,7 +344,7 @@ bool HostDrain::list_blockers(const Result<HostStatusPointer>& host_status, v1::
     const Group& group = *context_.inventory.groups.at(group_id);
     const auto attempts = group.record.has_vm() ? attempts_.find(group.get_name()) : attempts_.end();
     const bool has_attempts = attempts != attempts_.end() && group.record.should_run() && !group.migration;
-    add_blocker(status, group.get_kind(), group.get_name(),
+    add_blocker(status, get_blocker_kind(group), group.get_name(),
                 has_attempts && !attempts->second.reason.empty() ? attempts->second.reason
                                                                  : describe_blocking_group(group, *host_));
     is_transient |=

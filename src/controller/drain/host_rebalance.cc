@@ -72,7 +72,7 @@ class RebalancePlanner {
       const auto group = inventory_.find_group(group_id).value_or(nullptr);
       if (!group || !group->record.has_vm() || !group->record.should_run() || group->is_busy() ||
           group->record.needs_confirmation() || group->record.owner().host() != source.get_name() ||
-          !check_vm_is_portable(group->record)) {
+          !check_vm_is_portable(group->record) || is_externally_managed(group->record)) {
         continue;
       }
       const double load =

@@ -13,6 +13,20 @@ namespace {
 constexpr Duration kDestinationBackoff = 5s;
 // Less than the timeout of the host's request. libvirt would not take part in a migration that starts later.
 constexpr Duration kExternalStartTimeout = 4s;
+// A cloud manager has its own timeout, and may pause a guest that does not converge.
+constexpr Duration kManagedConvergeTimeout = 10min;
+
+wire::MigrationOptions add_vm_defaults(const wire::MigrationOptions& options, const stored::Group& record) {
+  wire::MigrationOptions merged;
+  if (is_externally_managed(record)) {
+    const wire::ExternalManagement& management = record.vm().external_management();
+    merged.set_pause_deadline_ns(management.pause_deadline_ns());
+    merged.set_converge_timeout_ns(management.converge_timeout_ns() != 0 ? management.converge_timeout_ns()
+                                                                         : kManagedConvergeTimeout.count());
+  }
+  merged.MergeFrom(options);
+  return merged;
+}
 
 bool is_start_unanswered(const v1::Migration& migration) {
   return migration.status().outcome() == wire::MIGRATION_OUTCOME_FAILED &&
@@ -58,6 +72,9 @@ Result<std::shared_ptr<const v1::Migration>> MigrationManager::start_migration(
   if (options.is_external() && !group.record.has_vm()) {
     return make_error(ErrorCode::kInvalidArgument, "is_external needs a VM, not disk {}", group.get_name());
   }
+  if (!options.is_external()) {
+    RETURN_IF_ERROR(check_not_externally_managed(group.record));
+  }
   if (source_name == prototype.destination_host()) {
     return make_error(ErrorCode::kFailedPrecondition, "{} {} is already on host {}", group.get_kind(),
                       group.get_name(), source_name);
@@ -87,7 +104,7 @@ Result<std::shared_ptr<const v1::Migration>> MigrationManager::start_migration(
   prototype.mutable_status()->set_group_id(group.get_id());
   inventory_.add_migration(group, std::move(prototype));
   auto migration = group.migration;
-  activate_migration(inventory_.groups.at(group.get_id()), options);
+  activate_migration(inventory_.groups.at(group.get_id()), add_vm_defaults(options, group.record));
   return migration;
 }
 

@@ -52,8 +52,8 @@ ApiRouter::ApiRouter() {
        {add_cluster_methods, add_command_methods, add_catalog_methods, add_confirmation_methods,
         add_unrecorded_methods, add_host_methods, add_storage_methods, add_recovery_methods,
         add_image_methods, add_disk_methods, add_snapshot_methods, add_disk_traffic_methods, add_vm_methods,
-        add_domain_methods, add_migration_methods, add_drain_methods, add_rollout_methods,
-        add_history_methods}) {
+        add_adoption_methods, add_domain_methods, add_migration_methods, add_drain_methods,
+        add_rollout_methods, add_history_methods}) {
     add_methods(*this);
   }
 }

@@ -141,6 +141,7 @@ void add_disk_methods(ApiRouter& router);
 void add_disk_traffic_methods(ApiRouter& router);
 void add_snapshot_methods(ApiRouter& router);
 void add_vm_methods(ApiRouter& router);
+void add_adoption_methods(ApiRouter& router);
 void add_domain_methods(ApiRouter& router);
 void add_migration_methods(ApiRouter& router);
 void add_drain_methods(ApiRouter& router);

@@ -10,28 +10,6 @@
 namespace handoff::controller {
 namespace {
 
-// Longer than the host's own timeouts for calls of libvirt.
-constexpr Duration kDomainCallTimeout = 90s;
-
-Task<Result<v1::Vm>> adopt_vm(LeadershipTerm& term, const v1::AdoptVmRequest& request,
-                              CommandAttempt& attempt) {
-  if (attempt.is_continuation()) {
-    co_return check_start_has_ended(term, attempt);
-  }
-  CO_RETURN_IF_ERROR(validate_name("vm", request.name()));
-  wire::InspectDomainRequest inspection;
-  inspection.set_name(request.name());
-  CO_ASSIGN_OR_RETURN(const auto domain, co_await term.host_client.call(request.host(), wire::kInspectDomain,
-                                                                        inspection, kDomainCallTimeout));
-  v1::CreateVmRequest creation;
-  *creation.mutable_spec() = domain.spec();
-  *creation.mutable_disks() = domain.spec().qemu().domain().disks();
-  creation.set_host(request.host());
-  creation.set_is_stopped(!domain.is_running());
-  co_return co_await term.vm_creations.run_exclusively(request.name(),
-                                                       create_and_start_vm(term, creation, attempt));
-}
-
 // Refreshes the record. Fails unless the VM is an adopted domain that is stopped, or whose owner answers.
 Task<Result<>> check_domain_is_stable(LeadershipTerm& term, Group& group) {
   const stored::Group& record = group.record;
@@ -65,9 +43,8 @@ Task<Result<wire::ChangeDomainResponse>> change_domain(LeadershipTerm& term, Gro
 // host a whole layout.
 Task<Result<GroupLock>> lock_for_disk_change(LeadershipTerm& term, const v1::VmDiskRequest& request,
                                              const CommandAttempt& attempt) {
-  CO_ASSIGN_OR_RETURN(
-      GroupLock group,
-      co_await lock_for_command(term, attempt, term.inventory.find_vm(request.name()), kLockTimeout));
+  CO_ASSIGN_OR_RETURN(GroupLock group, co_await lock_vm_on_host(term, attempt, request.name(),
+                                                                request.expected_host(), kLockTimeout));
   CO_RETURN_IF_ERROR(attempt.reject_unless_continuation(co_await check_domain_is_stable(term, *group)));
   if (!attempt.is_continuation()) {
     CO_RETURN_IF_ERROR(attempt.check_unclaimed(*group, [&](const std::string& scope) {
@@ -87,8 +64,9 @@ bool is_in_definition(const Group& group, const std::string& disk_name) {
   return contains_value(group.record.vm().qemu().domain().disks(), disk_name);
 }
 
+// An externally managed VM does not boot from the recorded definition, which its manager may have replaced.
 Result<> check_not_in_definition(const Group& group, const std::string& disk_name) {
-  if (is_in_definition(group, disk_name)) {
+  if (is_in_definition(group, disk_name) && !is_externally_managed(group.record)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the definition of vm {} uses disk {}; detach it while the VM runs", group.get_name(),
                       disk_name);
@@ -277,7 +255,6 @@ Task<Result<wire::Empty>> release_vm(LeadershipTerm& term, const v1::NameRequest
 }  // namespace
 
 void add_domain_methods(ApiRouter& router) {
-  router.add_method("AdoptVm", adopt_vm);
   router.add_method("ReleaseVm", release_vm);
   router.add_method("AttachVmDisk", attach_vm_disk);
   router.add_method("DetachVmDisk", detach_vm_disk);

@@ -16,6 +16,8 @@ namespace {
 constexpr uint64_t kMaxVcpuCount = 1024;
 constexpr uint64_t kMaxMemorySize = 16 * kTiB;
 constexpr uint64_t kMaxAntiAffinityGroupCount = 16;
+// libvirt reports the end of a migration before the controller has recorded its outcome.
+constexpr Duration kMigrationOutcomeTimeout = 20s;
 
 Result<> normalize_uuid(const LeadershipTerm& term, std::string& uuid) {
   RETURN_IF_ERROR(wire::validate_optional_uuid(uuid));
@@ -95,11 +97,21 @@ Task<Result<>> check_no_unowned_guest(LeadershipTerm& term, const Group& group) 
   if (const auto domain = co_await term.groups.inspect_domain(group, host_name);
       domain && domain->is_unsupervised()) {
     co_return make_error(ErrorCode::kFailedPrecondition,
-                         "libvirt runs vm {} on host {} without handoff; take it over with 'vm start' first, "
+                         "libvirt runs vm {} on host {} without handoff; take it over with '{}' first, "
                          "or use 'virsh destroy'",
-                         group.get_name(), host_name);
+                         group.get_name(), host_name, get_takeover_command(group.record));
   }
   co_return {};
+}
+
+Result<> check_vm_host(const Group& group, const std::string& expected_host) {
+  const std::string& host_name =
+      is_attached(group.record) ? get_attached_host(group.record) : group.record.preferred_host();
+  if (host_name != expected_host) {
+    return make_error(ErrorCode::kStaleEpoch, "vm {} is not on the expected host: host={} expected_host={}",
+                      group.get_name(), quote_text(host_name), quote_text(expected_host));
+  }
+  return {};
 }
 
 GracePeriods get_grace_periods(bool discard_if_full) {
@@ -152,6 +164,25 @@ Result<std::vector<std::string>> parse_anti_affinity_groups(
   }
   const std::set<std::string> unique_names(names.begin(), names.end());
   return std::vector(unique_names.begin(), unique_names.end());
+}
+
+Task<Result<GroupLock>> lock_vm_on_host(LeadershipTerm& term, const CommandAttempt& attempt, std::string name,
+                                        std::string expected_host, std::optional<Duration> timeout) {
+  const Result<std::shared_ptr<Group>> named = term.inventory.find_vm(name);
+  if (expected_host.empty() || attempt.is_continuation() || !named) {
+    co_return co_await lock_for_command(term, attempt, named, timeout);
+  }
+  if (const auto migration = (*named)->migration) {
+    if (expected_host != migration->destination_host()) {
+      CO_RETURN_IF_ERROR(check_vm_host(**named, expected_host));
+    }
+    co_await term.migrations.wait_for_outcome(migration, get_time() + kMigrationOutcomeTimeout);
+  }
+  CO_ASSIGN_OR_RETURN(GroupLock group, co_await lock_for_command(term, attempt, named, kLockTimeout));
+  // A migration that the controller has given up may have completed since.
+  co_await term.groups.refresh_group(*group);
+  CO_RETURN_IF_ERROR(check_vm_host(*group, expected_host));
+  co_return std::move(group);
 }
 
 void record_start(stored::Group& record, const std::string& host_name) {

@@ -6,12 +6,20 @@
 
 namespace handoff::controller {
 
+// Longer than the host's own timeouts for calls of libvirt.
+inline constexpr Duration kDomainCallTimeout = 90s;
+
 Result<> validate_restart_priority(wire::RestartPriority priority);
 
 v1::Vm describe_vm(const LeadershipTerm& term, const Group& group);
 // Returns the names sorted and without duplicates.
 Result<std::vector<std::string>> parse_anti_affinity_groups(
     const google::protobuf::RepeatedPtrField<std::string>& names);
+
+// Like lock_for_command for the VM `name`. It implements v1::StopVmRequest.expected_host.
+Task<Result<GroupLock>> lock_vm_on_host(LeadershipTerm& term, const CommandAttempt& attempt, std::string name,
+                                        std::string expected_host,
+                                        std::optional<Duration> timeout = std::nullopt);
 
 // An empty host_name leaves the choice of the host to the controller.
 void record_start(stored::Group& record, const std::string& host_name);

@@ -22,7 +22,8 @@ Task<Result<v1::Vm>> create_vm(LeadershipTerm& term, const v1::CreateVmRequest& 
   if (attempt.is_continuation()) {
     co_return check_start_has_ended(term, attempt);
   }
-  if (request.spec().qemu().has_domain() || request.spec().qemu().machine().is_libvirt_domain()) {
+  if (request.spec().qemu().has_domain() || request.spec().qemu().machine().is_libvirt_domain() ||
+      request.spec().has_external_management()) {
     co_return make_error(ErrorCode::kInvalidArgument, "only AdoptVm creates a VM from a libvirt domain");
   }
   co_return co_await term.vm_creations.run_exclusively(request.spec().name(),
@@ -123,6 +124,7 @@ Task<Result<v1::Vm>> start_vm(LeadershipTerm& term, const v1::StartVmRequest& re
   CO_RETURN_IF_ERROR(check_host_filter(term, request));
   CO_ASSIGN_OR_RETURN(const GroupLock group,
                       co_await term.groups.lock_group(term.inventory.find_vm(request.name()), kLockTimeout));
+  CO_RETURN_IF_ERROR(check_not_externally_managed(group->record));
   CO_RETURN_IF_ERROR(attempt.check_scope_is_unclaimed(*group, kExistenceScope));
   const stored::Group& record = group->record;
   auto owner_status = co_await term.groups.refresh_group(*group);
@@ -161,7 +163,7 @@ Task<Result<v1::Vm>> start_vm(LeadershipTerm& term, const v1::StartVmRequest& re
 Task<Result<v1::Vm>> stop_vm(LeadershipTerm& term, const v1::StopVmRequest& request,
                              CommandAttempt& attempt) {
   CO_ASSIGN_OR_RETURN(const GroupLock group,
-                      co_await lock_for_command(term, attempt, term.inventory.find_vm(request.name())));
+                      co_await lock_vm_on_host(term, attempt, request.name(), request.expected_host()));
   CO_RETURN_IF_ERROR(co_await stop_locked_vm(term, *group, attempt, kOwnershipScope));
   co_return describe_vm(term, *group);
 }
@@ -169,7 +171,7 @@ Task<Result<v1::Vm>> stop_vm(LeadershipTerm& term, const v1::StopVmRequest& requ
 Task<Result<wire::Empty>> delete_vm(LeadershipTerm& term, const v1::DeleteVmRequest& request,
                                     CommandAttempt& attempt) {
   CO_ASSIGN_OR_RETURN(const GroupLock group,
-                      co_await lock_for_command(term, attempt, term.inventory.find_vm(request.name())));
+                      co_await lock_vm_on_host(term, attempt, request.name(), request.expected_host()));
   const bool was_stopped =
       !attempt.is_continuation() && !group->record.should_run() && !may_have_owner(group->record);
   CO_RETURN_IF_ERROR(
@@ -242,7 +244,9 @@ Task<Result<wire::Empty>> set_start_marks(Inventory& inventory, bool is_marked,
 }
 
 Task<Result<wire::Empty>> mark_running_vms(LeadershipTerm& term, const wire::Empty& /*request*/) {
-  return set_start_marks(term.inventory, true, &stored::Group::should_run);
+  return set_start_marks(term.inventory, true, [](const stored::Group& record) {
+    return record.should_run() && !is_externally_managed(record);
+  });
 }
 
 Task<Result<wire::Empty>> unmark_vms(LeadershipTerm& term, const v1::UnmarkVmsRequest& request) {

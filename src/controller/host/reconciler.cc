@@ -136,6 +136,9 @@ Task<Result<>> Reconciler::reconcile_vm(Group& group) {
                    sanitize_reason("the guest's process ended: " + owner_status->vm_reason()));
       count_vm_crash(inventory_, group);
     }
+    if (is_externally_managed(record)) {
+      inventory_.edit_without_saving(group).set_should_run(false);
+    }
     const std::string reason = group.reason =
         owner_status->is_vm_powered_off() ? "the guest powered itself off" : describe_crashes(group);
     inventory_.edit_record(group)->set_needs_restart(record.should_run());
@@ -160,6 +163,9 @@ Task<Result<>> Reconciler::reconcile_vm(Group& group) {
     group.reason.clear();
     co_return {};
   }
+  if (is_externally_managed(record)) {
+    co_return co_await reconcile_managed_vm(group);
+  }
   if (record.has_owner() || record.is_abandoned()) {
     inventory_.edit_without_saving(group).set_needs_restart(true);
   }
@@ -176,6 +182,37 @@ Task<Result<>> Reconciler::reconcile_vm(Group& group) {
     group.reason = sanitize_reason(start.error().message);
   }
   co_return !start && deferred_restarts_.try_defer_restart(group) ? Result<>() : start;
+}
+
+// Precondition: the VM should run, and no host that reports has it.
+Task<Result<>> Reconciler::reconcile_managed_vm(Group& group) {
+  const stored::Group& record = group.record;
+  // The guest continues if its host returns before the manager has evacuated it.
+  if (record.has_owner()) {
+    group.reason =
+        fmt::format("host {} is down; only the VM's manager starts it elsewhere", record.owner().host());
+    co_return {};
+  }
+  // A domain without a handoff disk outlives its host's daemon, and already runs at its adoption.
+  if (record.disks().empty() || record.is_preferred_host_required()) {
+    const auto domain = co_await groups_.inspect_domain(group, record.preferred_host());
+    if (!domain && domain.error().code != ErrorCode::kNotFound) {
+      co_return Failure(domain.error());
+    }
+    if (domain && domain->is_unsupervised()) {
+      co_return co_await groups_.start_vm(group, record.preferred_host(), StartCause::kCommand);
+    }
+  }
+  // This fails while a host that the record does not name has a lease, and so may run the guest.
+  const bool was_abandoned = record.is_abandoned();
+  CO_RETURN_IF_ERROR(co_await groups_.detach_group(group));
+  if (was_abandoned) {
+    count_vm_crash(inventory_, group);
+  }
+  const auto stopped = inventory_.edit_record(group);
+  stopped->set_should_run(false);
+  stopped->clear_is_preferred_host_required();
+  co_return {};
 }
 
 }  // namespace handoff::controller

@@ -24,6 +24,7 @@ class Reconciler {
   void handle_conflict(Group& group, const Host& host);
   Task<Result<>> reconcile_group(GroupId group_id);
   Task<Result<>> reconcile_vm(Group& group);
+  Task<Result<>> reconcile_managed_vm(Group& group);
   uint64_t get_rank(GroupId group_id) const;
 
   Inventory& inventory_;

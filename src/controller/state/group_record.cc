@@ -113,4 +113,13 @@ Result<> check_vm_is_portable(const stored::Group& group) {
   return {};
 }
 
+Result<> check_not_externally_managed(const stored::Group& group) {
+  if (is_externally_managed(group)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "vm {} is externally managed; start and migrate it through its manager or libvirt",
+                      group.vm().name());
+  }
+  return {};
+}
+
 }  // namespace handoff::controller

@@ -34,6 +34,13 @@ inline const std::string& get_attached_host(const stored::Group& group) {
   return group.has_owner() ? group.owner().host() : group.opening_host();
 }
 
+// Such a VM starts only on its preferred_host, and only if libvirt asks for that.
+inline bool is_externally_managed(const stored::Group& group) { return group.vm().has_external_management(); }
+// Names the command that takes over a domain which libvirt runs without a handoff disk.
+inline const char* get_takeover_command(const stored::Group& group) {
+  return is_externally_managed(group) ? "vm adopt --external" : "vm start";
+}
+
 // Precondition: the group is a VM.
 inline bool has_guest_exited(const wire::GroupStatus& status) {
   return status.state() == wire::GROUP_STATE_OWNED && status.migration_id() == 0 && !status.is_vm_running();
@@ -45,5 +52,7 @@ void assign_missing_uuid(stored::Group& group, uint64_t cluster_id);
 wire::VmSpec omit_domain_contents(wire::VmSpec spec);
 // Fails, naming the blockers, if an adopted domain cannot leave its host.
 Result<> check_vm_is_portable(const stored::Group& group);
+// Fails if only the VM's manager may start or migrate it.
+Result<> check_not_externally_managed(const stored::Group& group);
 
 }  // namespace handoff::controller

@@ -15,6 +15,7 @@
 #include "controller/vm/command_runner.h"
 #include "controller/vm/deleted_log_cleaner.h"
 #include "controller/vm/disk_resizer.h"
+#include "controller/vm/domain_starts.h"
 #include "controller/vm/layer_collector.h"
 
 namespace handoff::controller {
@@ -104,6 +105,8 @@ struct LeadershipTerm {
   NameLocks vm_creations;
   CommandRunner commands{context};
   LayerCollector layer_collector{context, host_client, logs, layer_copier, groups, sealer, commands};
+  DomainStarts domain_starts{context, groups, commands,
+                             [this](GroupId group_id) { reconciler.request_reconciliation(group_id); }};
   // The running handlers of API calls and reports.
   boost::intrusive::list<TermCall, boost::intrusive::constant_time_size<false>> calls;
 };

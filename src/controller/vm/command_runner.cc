@@ -106,8 +106,14 @@ Result<> CommandAttempt::check_not_overridden() const {
 }
 
 Result<> CommandAttempt::check_unclaimed(const Group& group, const ScopePredicate& is_conflicting) const {
-  for (const Command* other : runner_.list_claimants(group.get_id())) {
-    if (other != &command_ && (!is_conflicting || is_conflicting(other->record.claim().scope()))) {
+  return runner_.check_unclaimed(group, is_conflicting, &command_);
+}
+
+Result<> CommandRunner::check_unclaimed(const Group& group,
+                                        const CommandAttempt::ScopePredicate& is_conflicting,
+                                        const Command* ignored) const {
+  for (const Command* other : list_claimants(group.get_id())) {
+    if (other != ignored && (!is_conflicting || is_conflicting(other->record.claim().scope()))) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "{0} {1} has a pending {2}: see 'handoff command show {3}'", group.get_kind(),
                         group.get_name(), other->record.status().method(), other->record.status().id());

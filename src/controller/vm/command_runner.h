@@ -97,6 +97,9 @@ class CommandRunner {
   // Returns the durable state at `deadline`, or earlier with an outcome. It rejects an ID that has no
   // command.
   Task<Result<v1::Command>> wait_for_command(uint64_t id, TimePoint deadline);
+  // Like CommandAttempt::check_unclaimed. The claim of `ignored` does not count.
+  Result<> check_unclaimed(const Group& group, const CommandAttempt::ScopePredicate& is_conflicting = {},
+                           const Command* ignored = nullptr) const;
 
   // Whether a pending command has claimed a part of the group.
   bool is_claimed(GroupId group_id) const { return !list_claimants(group_id).empty(); }

@@ -347,13 +347,15 @@ Task<Result<ownership::FinalPositions>> GroupManager::send_disks(Group& group, s
 }
 
 Task<Result<wire::GroupStatus>> GroupManager::send_open(Group& group, std::string host_name,
-                                                        wire::OpenMode mode) {
+                                                        wire::OpenMode mode,
+                                                        std::optional<AttachmentId> libvirt_attachment_id) {
   if (const Result<> deletion = co_await authority_.resume_deletion(group); !deletion) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "cannot finish deleting the ownership log of {} {}: {}", group.get_kind(),
                          group.get_name(), deletion.error().message);
   }
-  if (group.record.vm().qemu().has_domain()) {
+  // A pin protects against the recorded definition, from which an externally managed VM never boots.
+  if (group.record.vm().qemu().has_domain() && !is_externally_managed(group.record)) {
     if (const Result<> check = co_await authority_.check_pin(group, host_name); !check) {
       co_return make_error(ErrorCode::kFailedPrecondition, "{}", check.error().message);
     }
@@ -372,6 +374,9 @@ Task<Result<wire::GroupStatus>> GroupManager::send_open(Group& group, std::strin
                          group.get_kind(), group.get_name(), creation.error().message);
   }
   request.set_mode(mode);
+  if (libvirt_attachment_id) {
+    request.set_libvirt_attachment_id(*libvirt_attachment_id);
+  }
   if (mode == wire::OPEN_MODE_INCOMING) {
     *request.mutable_layout() = build_group_layout(inventory_, group.record);
   } else if (auto layout = co_await authority_.get_known_ends().begin_ownership(group)) {
@@ -451,10 +456,11 @@ Task<std::optional<wire::GroupStatus>> GroupManager::wait_for_reported_open(cons
 }
 
 Task<Result<wire::GroupStatus>> GroupManager::open_group(Group& group, std::string host_name,
-                                                         wire::OpenMode mode) {
+                                                         wire::OpenMode mode,
+                                                         std::optional<AttachmentId> libvirt_attachment_id) {
   CO_ASSIGN_OR_RETURN(const auto host, inventory_.find_host(host_name));
   CO_RETURN_IF_ERROR(check_destination(*host, get_boot_demand(group)));
-  if (host_name != group.record.vm().qemu().domain().host_name()) {
+  if (host_name != group.record.vm().qemu().domain().host_name() && !libvirt_attachment_id) {
     CO_RETURN_IF_ERROR(check_vm_is_portable(group.record));
   }
   const bool is_incoming = mode == wire::OPEN_MODE_INCOMING;
@@ -478,7 +484,7 @@ Task<Result<wire::GroupStatus>> GroupManager::open_group(Group& group, std::stri
     assign_missing_uuid(*record, inventory_.cluster.cluster_id());
   }
 
-  auto status = co_await send_open(group, host_name, mode);
+  auto status = co_await send_open(group, host_name, mode, libvirt_attachment_id);
   if (status) {
     log_info("group opened: {}={} host={} mode={} epoch={}", group.get_kind(), group.get_name(), host_name,
              wire::get_enum_name(mode), status->epoch());
@@ -581,13 +587,16 @@ Task<Result<wire::OpenMode>> GroupManager::select_start_mode(Group& group, Start
   co_return mode;
 }
 
-Task<Result<>> GroupManager::start_vm(Group& group, std::string host_name, StartCause cause) {
+Task<Result<>> GroupManager::start_vm(Group& group, std::string host_name, StartCause cause,
+                                      std::optional<AttachmentId> libvirt_attachment_id) {
   if (group.record.is_releasing()) {
     co_return make_error(ErrorCode::kFailedPrecondition, "vm {} is being released", group.get_name());
   }
   bool is_definition_moved = false;
+  // libvirt answers no call about a domain while it starts that.
   if (const wire::LibvirtDomain& domain = group.record.vm().qemu().domain();
-      cause == StartCause::kCommand && domain.is_persistent() && inventory_.find_host(domain.host_name())) {
+      cause == StartCause::kCommand && !libvirt_attachment_id && domain.is_persistent() &&
+      inventory_.find_host(domain.host_name())) {
     // The record suffices if that host is down.
     const Result<> fetched = co_await fetch_stopped_domain(group);
     is_definition_moved = !fetched && fetched.error().code == ErrorCode::kNotFound;
@@ -614,7 +623,7 @@ Task<Result<>> GroupManager::start_vm(Group& group, std::string host_name, Start
     if (is_definition_moved) {
       std::ignore = co_await fetch_moved_definition(group, group.boot_host);
     }
-    const auto status = co_await open_group(group, group.boot_host, mode);
+    const auto status = co_await open_group(group, group.boot_host, mode, libvirt_attachment_id);
     restart_planner_.remove_vm(group.get_id());
     if (status) {
       break;

@@ -75,13 +75,18 @@ class GroupManager {
 
   // Checks the host and reserves its capacity before the first suspension. kPending means that the request
   // may still take effect, until the ownership log has a later record. It has none after any other error.
-  Task<Result<wire::GroupStatus>> open_group(Group& group, std::string host_name, wire::OpenMode mode);
+  // The last argument is that of wire::OpenGroupRequest.
+  Task<Result<wire::GroupStatus>> open_group(Group& group, std::string host_name, wire::OpenMode mode,
+                                             std::optional<AttachmentId> libvirt_attachment_id = {});
   // Starts the VM unless a live owner has it. If host_name is empty, it prefers the VM's last host, and tries
   // others if that fails. kPending is that of open_group.
-  Task<Result<>> start_vm(Group& group, std::string host_name, StartCause cause);
+  Task<Result<>> start_vm(Group& group, std::string host_name, StartCause cause,
+                          std::optional<AttachmentId> libvirt_attachment_id = {});
 
   // Reads an adopted domain from the libvirt of host_name.
   Task<Result<wire::InspectDomainResponse>> inspect_domain(const Group& group, std::string host_name);
+  // Stores the definition and the size that a host has reported.
+  Result<> record_domain(Group& group, const wire::VmSpec& reported);
 
   // Sends `request` to the group's owner, with a new generation. kPending means that it may still take
   // effect.
@@ -130,8 +135,8 @@ class GroupManager {
   Task<Result<>> fetch_domain(Group& group);
   Task<Result<>> fetch_stopped_domain(Group& group);
   Task<Result<>> fetch_moved_definition(Group& group, std::string host_name);
-  Result<> record_domain(Group& group, const wire::VmSpec& reported);
-  Task<Result<wire::GroupStatus>> send_open(Group& group, std::string host_name, wire::OpenMode mode);
+  Task<Result<wire::GroupStatus>> send_open(Group& group, std::string host_name, wire::OpenMode mode,
+                                            std::optional<AttachmentId> libvirt_attachment_id);
   Task<Result<wire::GroupStatus>> wait_for_open(Group& group, std::shared_ptr<Host> host,
                                                 wire::OpenGroupRequest request);
   Task<std::optional<wire::GroupStatus>> wait_for_reported_open(const Group& group, const Host& host,

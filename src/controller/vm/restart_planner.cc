@@ -17,7 +17,7 @@ constexpr size_t kMaxSpreadVmCount = 2048;
 }  // namespace
 
 bool is_without_host(const Inventory& inventory, const Group& group) {
-  return group.record.should_run() &&
+  return group.record.should_run() && !is_externally_managed(group.record) &&
          (!group.record.has_owner() || inventory.hosts.at(group.record.owner().host())->is_timed_out);
 }
 

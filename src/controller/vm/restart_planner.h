@@ -5,7 +5,7 @@
 
 namespace handoff::controller {
 
-// Whether the VM should run, and no host that reports has it.
+// Whether the controller must keep the VM running, and no host that reports has it.
 bool is_without_host(const Inventory& inventory, const Group& group);
 
 // Chooses the hosts of automatic restarts. It reserves capacity for all VMs that wait for one, by their

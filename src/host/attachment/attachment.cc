@@ -23,13 +23,13 @@ std::vector<hypervisor::DiskAttachment> Attachment::list_exports(const wire::Gro
   for (const wire::DiskLayout& disk : layout.disks()) {
     // A name must not change when another disk is removed.
     const size_t disk_index = layout.has_hot_plug() ? 0 : exports.size();
-    exports.push_back({.disk_name = disk.name(),
-                       .volume_id = VolumeId(disk.overlay().volume_id()),
-                       .size = disk.overlay().size(),
-                       .base_size = disk.base().size(),
-                       .socket_path = environment_.socket_path,
-                       .export_name = fmt::format("{}.{}.{:016x}", disk.name().substr(0, kMaxNameLength),
-                                                  disk_index, attachment_id_)});
+    exports.push_back(
+        {.disk_name = disk.name(),
+         .volume_id = VolumeId(disk.overlay().volume_id()),
+         .size = disk.overlay().size(),
+         .base_size = disk.base().size(),
+         .socket_path = environment_.socket_path,
+         .export_name = hypervisor::format_export_name(disk.name(), disk_index, attachment_id_)});
   }
   return exports;
 }
@@ -256,7 +256,8 @@ Task<Result<>> Attachment::create_vm(wire::VmSpec spec, Factory create) {
                   .close_connections = std::bind_front(&nbd::Server::close_connections, server),
                   .refuse_connections = std::bind_front(&nbd::Server::refuse_connections, server),
                   .set_pinned = [this](bool is_pinned) { get_ownership().set_pinned(is_pinned); },
-                  .interrupt_writes = [this] { fail_requests(RequestKind::kWrite); }};
+                  .interrupt_writes = [this] { fail_requests(RequestKind::kWrite); },
+                  .export_binding = {environment_.socket_path, attachment_id_}};
   CO_ASSIGN_OR_RETURN(vm_, co_await create(*driver->second, std::move(config)));
   vm_->complete_spec(*vm_spec_);
   register_hypervisor();
@@ -273,8 +274,12 @@ Task<Result<>> Attachment::resize_guest_disk(std::string disk_name) {
   co_return co_await vm_->resize_disk(*disk);
 }
 
-Task<Result<>> Attachment::boot_vm(wire::VmSpec spec) {
-  return create_vm(std::move(spec), std::mem_fn(&Hypervisor::boot_vm));
+Task<Result<>> Attachment::boot_vm(wire::VmSpec spec,
+                                   std::optional<hypervisor::ExternalStart> external_start) {
+  return create_vm(std::move(spec), [start = std::move(external_start)](Hypervisor& driver, VmConfig config) {
+    config.external_start = start;
+    return driver.boot_vm(std::move(config));
+  });
 }
 
 Task<Result<>> Attachment::create_incoming_vm(wire::VmSpec spec,

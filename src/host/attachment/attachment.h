@@ -68,7 +68,7 @@ class Attachment {
   const std::optional<wire::VmSpec>& get_vm_spec() const { return vm_spec_; }
   // Adds the condition and the machine of the VM, if there is one. It reads status.is_vm_running.
   void add_vm_status(wire::GroupStatus& status) const;
-  Task<Result<>> boot_vm(wire::VmSpec spec);
+  Task<Result<>> boot_vm(wire::VmSpec spec, std::optional<hypervisor::ExternalStart> external_start);
   Task<Result<>> create_incoming_vm(wire::VmSpec spec,
                                     std::optional<hypervisor::ExternalStart> external_start);
   Task<Result<>> adopt_vm(wire::VmSpec spec, std::string detached_state);

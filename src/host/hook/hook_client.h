@@ -2,6 +2,7 @@
 
 #include "base/io/plain_socket_runtime.h"
 #include "base/rpc/client.h"
+#include "protocol/external_migration.pb.h"
 
 namespace handoff::host {
 
@@ -13,11 +14,17 @@ class HookClient {
 
   // Starts an external migration to this host. Returns the definition to start once it is admitted.
   Task<Result<std::string>> offer_vm(std::string vm_name, std::string definition);
-  // Reports that the VM's process exists. After a failure, the process must be killed. `refusal` is that of
-  // AttachVmRequest.
-  Task<Result<>> attach_vm(std::string vm_name, std::string refusal = "");
+  // Reports that the VM's process exists. After a failure, the process must be killed. The last arguments are
+  // those of AttachVmRequest.
+  Task<Result<>> attach_vm(std::string vm_name, std::string refusal = "", bool is_paused = false);
   // See PinVmRequest.
   Task<Result<>> pin_vm(std::string vm_name);
+
+  // The steps in which libvirt boots an externally managed VM. The first returns once the host serves its
+  // disks. See protocol/methods/external_migration_methods.h for the others.
+  Task<Result<>> admit_start(wire::DomainStartRequest request);
+  Task<Result<>> complete_start(wire::DomainStartRequest request);
+  Task<> abandon_start(wire::DomainStartRequest request);
 
  private:
   PlainSocketRuntime runtime_;

@@ -1,5 +1,6 @@
 // A lock manager for libvirtd that locks nothing. It is the only code for which libvirt waits before it gives
-// a running guest another image, so it commits the pin of an adopted domain then.
+// a running guest another image, so it commits the pin of an adopted domain then. Unlike the hook `started`,
+// it also precedes the first instruction of a guest that libvirt boots.
 // See journal/decisions/libvirt-lock-driver.md.
 
 #include <libvirt/virterror.h>
@@ -55,12 +56,7 @@ int report_error(const std::string& message) {
 
 // libvirt also acquires at the first resume of a process, with the images that the domain already has. It
 // names no network image, so a snapshot is recognized by its job.
-bool needs_pin(const Request& request) {
-  pugi::xml_document status;
-  status.load_file(("/run/libvirt/qemu/" + request.domain_name + ".xml").c_str());
-  if (!status.select_node("/domstatus/domain/metadata/*[namespace-uri()='urn:handoff:domain:1']")) {
-    return false;
-  }
+bool needs_pin(const Request& request, const pugi::xml_document& status) {
   const pugi::xpath_node_set used_paths = status.select_nodes("//disk//source/@*");
   const auto is_used = [&](const std::string& path) {
     return std::ranges::any_of(used_paths,
@@ -70,9 +66,8 @@ bool needs_pin(const Request& request) {
          !std::ranges::all_of(request.writable_paths, is_used);
 }
 
-bool run_pin_hook(std::string domain_name) {
+bool run_hook(std::string domain_name, std::string operation) {
   std::string program = "/etc/libvirt/hooks/qemu.d/handoff";
-  std::string operation = "pin";
   const std::array<char*, 4> arguments{program.data(), domain_name.data(), operation.data(), nullptr};
   pid_t pid = 0;
   int status = 0;
@@ -109,7 +104,21 @@ int add_resource(Manager* manager, unsigned resource_type, const char* path, siz
 int acquire_resources(Manager* manager, const char* state, unsigned flags, int /*failure_action*/,
                       int* /*descriptor*/) {
   const Request& request = *manager->request;
-  if (flags != 0 || state != nullptr || !needs_pin(request) || run_pin_hook(request.domain_name)) {
+  if (flags != 0 || state != nullptr) {
+    return 0;
+  }
+  pugi::xml_document status;
+  status.load_file(("/run/libvirt/qemu/" + request.domain_name + ".xml").c_str());
+  const pugi::xml_node marker =
+      status.select_node("/domstatus/domain/metadata/*[namespace-uri()='urn:handoff:domain:1']").node();
+  if (!marker.attribute("attachment").empty() &&
+      status.select_node("/domstatus/job[@async='start']") != nullptr) {
+    return run_hook(request.domain_name, "supervise")
+               ? 0
+               : report_error("handoff-host does not supervise domain " + request.domain_name +
+                              ", so its guest must not run; libvirtd's log has the cause");
+  }
+  if (marker.empty() || !needs_pin(request, status) || run_hook(request.domain_name, "pin")) {
     return 0;
   }
   return report_error(

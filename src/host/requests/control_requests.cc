@@ -38,6 +38,14 @@ Result<> check_not_stopping(const GroupTable& table, GroupId group_id) {
   return {};
 }
 
+Result<hypervisor::Hypervisor*> find_qemu_driver(GroupTable& table) {
+  const attachment::Hypervisors& hypervisors = table.get_environment().hypervisors;
+  if (!hypervisors.contains(wire::VmSpec::kQemu)) {
+    return make_error(ErrorCode::kFailedPrecondition, "this host has no QEMU driver");
+  }
+  return &*hypervisors.at(wire::VmSpec::kQemu);
+}
+
 migration::OutgoingMigration* find_outgoing(GroupTable& table, GroupId group_id, MigrationId migration_id) {
   const Result<HostedGroup*> group = table.find_group(group_id);
   migration::OutgoingMigration* outgoing = group ? (*group)->get_outgoing() : nullptr;
@@ -163,7 +171,11 @@ Task<Result<wire::GroupStatus>> open_group(GroupTable& table, wire::OpenGroupReq
   if (group) {
     CO_RETURN_IF_ERROR(check_repeated_open(**group, mode));
   } else {
-    CO_ASSIGN_OR_RETURN(group, table.add_group(request.layout(), request.known_status()));
+    std::optional<AttachmentId> attachment_id;
+    if (request.has_libvirt_attachment_id()) {
+      attachment_id.emplace(request.libvirt_attachment_id());
+    }
+    CO_ASSIGN_OR_RETURN(group, table.add_group(request.layout(), request.known_status(), attachment_id));
     if (mode == wire::OPEN_MODE_INCOMING) {
       (*group)->open_as_incoming();
     } else {
@@ -226,11 +238,18 @@ Task<Result<wire::ReplaceDisksResponse>> replace_disks(GroupTable& table, wire::
 Task<Result<wire::InspectDomainResponse>> inspect_domain(GroupTable& table,
                                                          wire::InspectDomainRequest request) {
   CO_RETURN_IF_ERROR(validate_name("domain", request.name()));
-  const attachment::Hypervisors& hypervisors = table.get_environment().hypervisors;
-  if (!hypervisors.contains(wire::VmSpec::kQemu)) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "this host has no QEMU driver");
-  }
-  co_return co_await hypervisors.at(wire::VmSpec::kQemu)->inspect_domain(std::move(request));
+  CO_ASSIGN_OR_RETURN(hypervisor::Hypervisor * driver, find_qemu_driver(table));
+  co_return co_await driver->inspect_domain(std::move(request));
+}
+
+Task<Result<wire::Empty>> bind_domain(GroupTable& table, wire::BindDomainRequest request) {
+  CO_RETURN_IF_ERROR(validate_name("vm", request.vm_name()));
+  CO_ASSIGN_OR_RETURN(hypervisor::Hypervisor * driver, find_qemu_driver(table));
+  const attachment::Environment& environment = table.get_environment();
+  hypervisor::ExportBinding binding{environment.socket_path,
+                                    AttachmentId(environment.runtime.generate_random())};
+  CO_RETURN_IF_ERROR(co_await driver->bind_domain(std::move(request), std::move(binding)));
+  co_return wire::Empty();
 }
 
 Task<Result<wire::ChangeDomainResponse>> change_domain(GroupTable& table, wire::ChangeDomainRequest request) {

@@ -15,6 +15,7 @@ Task<Result<wire::LogEnd>> read_log_end(GroupTable& table, wire::ReadLogEndReque
 Task<Result<wire::ReplaceDisksResponse>> replace_disks(GroupTable& table, wire::ReplaceDisksRequest request);
 Task<Result<wire::InspectDomainResponse>> inspect_domain(GroupTable& table,
                                                          wire::InspectDomainRequest request);
+Task<Result<wire::Empty>> bind_domain(GroupTable& table, wire::BindDomainRequest request);
 Task<Result<wire::ChangeDomainResponse>> change_domain(GroupTable& table, wire::ChangeDomainRequest request);
 Task<Result<wire::Empty>> resize_disk(GroupTable& table, wire::ResizeDiskRequest request);
 Task<Result<wire::MigrationStatus>> start_migration(GroupTable& table, wire::StartMigrationRequest request);

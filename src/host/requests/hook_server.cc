@@ -40,7 +40,7 @@ Task<Result<bool>> attach_process(wire::AttachVmRequest request, HostShard& shar
     if (migration::IncomingMigration* incoming = group->get_incoming()) {
       if (const std::optional<hypervisor::ExternalStart>& start = incoming->get_external_start()) {
         if (request.refusal().empty()) {
-          start->process_started.set_value(true);
+          start->process_started.set_value(request.is_paused());
         } else {
           incoming->request_abort({ErrorCode::kInvalidArgument, request.refusal()});
         }
@@ -64,6 +64,61 @@ Task<Result<bool>> commit_pin(std::string vm_name, HostShard& shard) {
     }
   }
   co_return false;
+}
+
+// Returns the group that libvirt boots or has booted with the request's attachment, or null.
+HostedGroup* find_started_group(const wire::DomainStartRequest& request, HostShard& shard) {
+  for (const auto& [group_id, group] : shard.groups.get_groups()) {
+    if (group->get_external_start() && group->get_attachment().get_id() == request.attachment_id()) {
+      return group.get();
+    }
+  }
+  return nullptr;
+}
+
+// In ascending precedence.
+enum class StartProgress { kNeedsController, kWaiting, kAdmitted };
+
+Task<Result<StartProgress>> advance_start(wire::DomainStartRequest request, HostShard& shard) {
+  if (const HostedGroup* group = find_started_group(request, shard);
+      group != nullptr && !group->get_open_result().is_ready()) {
+    const hypervisor::ExternalStart start = *group->get_external_start();
+    start.offered_definition.set_value(request.definition());
+    // The controller has the cause of a failure.
+    co_return !start.abandoned.is_ready() &&
+            co_await start.accepted_definition.wait_until(get_time() + kAcceptanceTimeout)
+        ? StartProgress::kAdmitted
+        : StartProgress::kNeedsController;
+  }
+  // The controller refuses the start until the host reports the end of the previous guest.
+  for (const auto& [group_id, group] : shard.groups.get_groups()) {
+    const attachment::Attachment& attachment = group->get_attachment();
+    if (group->get_status().is_vm_running() &&
+        attachment.get_vm_spec()->qemu().domain().uuid() == request.uuid()) {
+      attachment.get_vm()->handle_next_start();
+      co_return StartProgress::kWaiting;
+    }
+  }
+  co_return StartProgress::kNeedsController;
+}
+
+// Returns whether this shard has the start.
+Task<Result<bool>> wait_for_boot(wire::DomainStartRequest request, HostShard& shard) {
+  const HostedGroup* group = find_started_group(request, shard);
+  if (group == nullptr) {
+    co_return false;
+  }
+  group->get_external_start()->process_started.set_value(false);
+  const Future<Result<>> opened = group->get_open_result();
+  CO_RETURN_IF_ERROR(co_await opened.wait());
+  co_return true;
+}
+
+Task<Result<bool>> abandon_boot(wire::DomainStartRequest request, HostShard& shard) {
+  if (const HostedGroup* group = find_started_group(request, shard)) {
+    group->get_external_start()->abandoned.set_value(true);
+  }
+  co_return true;
 }
 
 // Fails with the first error, or with `absence` if no shard returns true.
@@ -90,6 +145,9 @@ HookServer::HookServer(Runtime& runtime, const HostOptions& options, wire::Contr
   server_.register_handler(wire::kOfferVm, std::bind_front(&HookServer::offer_vm, this));
   server_.register_handler(wire::kAttachVm, std::bind_front(&HookServer::attach_vm, this));
   server_.register_handler(wire::kPinVm, std::bind_front(&HookServer::pin_vm, this));
+  server_.register_handler(wire::kAdmitStart, std::bind_front(&HookServer::admit_start, this));
+  server_.register_handler(wire::kCompleteStart, std::bind_front(&HookServer::complete_start, this));
+  server_.register_handler(wire::kAbandonStart, std::bind_front(&HookServer::abandon_start, this));
   server_.accept_from(std::move(listener));
 }
 
@@ -137,6 +195,40 @@ Task<Result<rpc::Reply<wire::Empty>>> HookServer::pin_vm(rpc::Call<wire::PinVmRe
   return wait_for_owning_shard(
       shards_.call_all(runtime_, std::bind_front(commit_pin, vm_name)),
       {ErrorCode::kFailedPrecondition, fmt::format("host {} does not run vm {}", host_name_, vm_name)});
+}
+
+Task<Result<rpc::Reply<wire::DomainStartResponse>>> HookServer::admit_start(
+    rpc::Call<wire::DomainStartRequest> call) {
+  wire::DomainStartRequest& request = call.message;
+  StartProgress progress = StartProgress::kNeedsController;
+  for (const Result<StartProgress>& result :
+       co_await collect_results(shards_.call_all(runtime_, std::bind_front(advance_start, request)))) {
+    CO_RETURN_IF_ERROR(result);
+    progress = std::max(progress, *result);
+  }
+  if (progress == StartProgress::kNeedsController) {
+    request.clear_definition();
+    request.set_host(host_name_);
+    if (const auto response =
+            co_await controller_.call(wire::kRequestDomainStart, request, kControllerTimeout);
+        !response) {
+      co_return make_error(response.error().code, "controller: {}", response.error().message);
+    }
+  }
+  rpc::Reply<wire::DomainStartResponse> reply;
+  reply.message.set_is_admitted(progress == StartProgress::kAdmitted);
+  co_return reply;
+}
+
+Task<Result<rpc::Reply<wire::Empty>>> HookServer::complete_start(rpc::Call<wire::DomainStartRequest> call) {
+  return wait_for_owning_shard(
+      shards_.call_all(runtime_, std::bind_front(wait_for_boot, call.message)),
+      {ErrorCode::kFailedPrecondition,
+       fmt::format("host {} is not starting vm {}", host_name_, call.message.vm_name())});
+}
+
+Task<Result<rpc::Reply<wire::Empty>>> HookServer::abandon_start(rpc::Call<wire::DomainStartRequest> call) {
+  return wait_for_owning_shard(shards_.call_all(runtime_, std::bind_front(abandon_boot, call.message)), {});
 }
 
 }  // namespace handoff::host

@@ -17,6 +17,9 @@ class HookServer {
   Task<Result<rpc::Reply<wire::OfferVmResponse>>> offer_vm(rpc::Call<wire::OfferVmRequest> call);
   Task<Result<rpc::Reply<wire::Empty>>> attach_vm(rpc::Call<wire::AttachVmRequest> call);
   Task<Result<rpc::Reply<wire::Empty>>> pin_vm(rpc::Call<wire::PinVmRequest> call);
+  Task<Result<rpc::Reply<wire::DomainStartResponse>>> admit_start(rpc::Call<wire::DomainStartRequest> call);
+  Task<Result<rpc::Reply<wire::Empty>>> complete_start(rpc::Call<wire::DomainStartRequest> call);
+  Task<Result<rpc::Reply<wire::Empty>>> abandon_start(rpc::Call<wire::DomainStartRequest> call);
 
   Runtime& runtime_;
   std::string host_name_;

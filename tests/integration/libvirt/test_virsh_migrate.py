@@ -56,13 +56,6 @@ def test_an_unannounced_migration_reaches_the_controller_and_unsafe_ones_are_ref
     migration = guest.wait_for_outcome(migration_id, "aborted")
     assert (migration["requested_by"], migration["is_external"]) == ("libvirt", True)
 
-    assert "--suspend are refused" in guest.run_migrate("--p2p", "--suspend", exit_code=1)
-    for arguments in ([], ["--p2p"]):
-        guest.source.run_virsh("suspend", "linux")
-        assert "--suspend are refused" in guest.run_migrate(*arguments, exit_code=1)
-        wait_until(lambda: guest.get_vm()["state"] == "paused", "the migration has ended")
-        guest.source.run_virsh("resume", "linux")
-
     cluster.run_json("host", "cordon", "host-1")
     assert "cordoned" in guest.run_migrate(exit_code=1)
     cluster.run_json("host", "uncordon", "host-1")

@@ -31,6 +31,7 @@ ControllerTest::ControllerTest(FleetOptions options)
                        host::HostOptions{.name = name,
                                          .platform = options.platform,
                                          .controller_addresses = controllers.get_addresses(),
+                                         .hook_socket_path = "/" + name + "/hook.sock",
                                          .cache = {.capacity_bytes = 4 * kMiB},
                                          .labels = {{"rack", std::to_string(index / 2)}},
                                          .zone = get_zone_name(index, options.zone_count),

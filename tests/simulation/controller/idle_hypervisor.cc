@@ -13,6 +13,7 @@ wire::VmSpec make_domain_spec(const std::string& name, const GuestTable::Domain&
   wire::VmSpec spec;
   spec.set_name(name);
   wire::LibvirtDomain& definition = *spec.mutable_qemu()->mutable_domain();
+  definition.set_uuid(name);
   definition.set_host_name(domain.host_name);
   definition.mutable_disks()->Assign(domain.disk_names.begin(), domain.disk_names.end());
   definition.set_digest(std::hash<std::string>()(definition.SerializeAsString()) | 1);
@@ -34,7 +35,8 @@ class IdleVm : public VirtualMachine {
     stop_guest();
   }
 
-  Task<Result<>> precopy_memory(hypervisor::PrecopyOptions /*options*/) override {
+  Task<Result<>> precopy_memory(hypervisor::PrecopyOptions options) override {
+    options.external_copy_allowed.value_or(Future<bool>()).set_value(true);
     co_await sleep_for(guests_.precopy_duration);
     co_return {};
   }
@@ -112,6 +114,14 @@ class IdleHypervisor : public hypervisor::Hypervisor {
       : guests_(guests), host_name_(std::move(host_name)) {}
 
   Task<VmResult> boot_vm(VmConfig config) override {
+    if (const auto& start = config.external_start) {
+      start->accepted_definition.set_value("");
+      for (const TimePoint deadline = get_time() + 10s; !start->process_started.is_ready();) {
+        if (co_await start->abandoned.wait_until(get_time() + 1ms) || get_time() > deadline) {
+          co_return make_error(ErrorCode::kFailedPrecondition, "libvirt has not started the process");
+        }
+      }
+    }
     CO_ASSIGN_OR_RETURN(auto vm, co_await adopt_vm(config, "0"));
     const auto domain = guests_.domains.find(config.spec.name());
     const bool was_running = domain != guests_.domains.end() && domain->second.host_name == host_name_ &&
@@ -126,8 +136,17 @@ class IdleHypervisor : public hypervisor::Hypervisor {
     }
     wire::InspectDomainResponse response;
     *response.mutable_spec() = make_domain_spec(request.name(), domain->second);
-    response.set_is_running(domain->second.is_unmanaged);
+    const auto [first, last] = guests_.running_guests.equal_range(request.name());
+    response.set_is_running(domain->second.is_unmanaged ||
+                            std::any_of(first, last, [this](const auto& entry) {
+                              return entry.second.host_name == host_name_ && !entry.second.exit.is_ready();
+                            }));
+    response.set_is_unsupervised(request.has_recorded() && domain->second.is_unmanaged);
     co_return response;
+  }
+  Task<Result<>> bind_domain(wire::BindDomainRequest request, hypervisor::ExportBinding binding) override {
+    guests_.domains.at(request.vm_name()).attachment_id = binding.attachment_id;
+    co_return {};
   }
   Task<VmResult> create_incoming_vm(VmConfig config) override {
     if (guests_.broken_host == host_name_) {

@@ -24,6 +24,8 @@ struct GuestTable {
     bool is_unmanaged = true;
     // The result of every attachment of a device.
     Result<> plug_result;
+    // What the definition names, once a host has bound it.
+    std::optional<AttachmentId> attachment_id;
   };
 
   std::map<std::string, Domain> domains;

@@ -58,6 +58,12 @@ class QemuDriver final : public hypervisor::Hypervisor {
     return qemu::inspect_domain(context_, std::move(request));
   }
 
+  Task<Result<>> bind_domain(wire::BindDomainRequest request, hypervisor::ExportBinding binding) override {
+    const auto client = context_.create_client();
+    co_return co_await call_libvirt(*client, bind_managed_definition, request.uuid(), request.vm_name(),
+                                    binding);
+  }
+
   Task<Result<std::unique_ptr<VirtualMachine>>> boot_vm(VmConfig config) override {
     if (config.spec.qemu().has_domain()) {
       co_return co_await start_domain(boot_domain, std::move(config));

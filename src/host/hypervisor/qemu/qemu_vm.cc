@@ -45,6 +45,13 @@ Task<Result<>> QemuVm::initialize_new() {
   co_return {};
 }
 
+Task<Result<>> QemuVm::initialize_started() {
+  awaits_first_resume_ = true;
+  CO_RETURN_IF_ERROR(co_await initialize_process());
+  tasks_.spawn(watch_guest());
+  co_return {};
+}
+
 void QemuVm::start_boot_disk_check(Network& network) {
   if (!config_.spec.qemu().kernel_path().empty()) {
     return;
@@ -65,6 +72,7 @@ void QemuVm::initialize_adopted(const DetachedState& state) {
   adoption_time_ = get_time();
   adoption_ = {.is_sending_externally = state.is_sending_externally()};
   needs_cont_ = state.is_incoming();
+  awaits_first_resume_ = state.awaits_first_resume();
   abort_.spawn([this]() -> Task<> {
     if (config_.spec.qemu().uses_libvirt()) {
       co_await restore_gate();
@@ -101,7 +109,7 @@ Task<> QemuVm::recover_run_state() {
   // Requests fail until QEMU has reconnected, so only retry_failed_requests repeats a cont, with a delay.
   if (status == "io-error") {
     request_failed_.set_value(true);
-  } else if (is_resumable(status) && (status != "paused" || needs_cont_)) {
+  } else if (is_resumable(status) && (!is_client_pause(status) || needs_cont_)) {
     std::ignore = co_await send_cont(previous_cont_count, kNoCommandTimeout);
   }
   std::ignore = co_await restore_pause();
@@ -152,6 +160,10 @@ Task<Result<>> QemuVm::resume() {
 
 void QemuVm::add_condition(wire::GroupStatus& status) const {
   condition_.add_condition(status);
+  if (awaits_first_resume_ && status.vm_condition() == wire::VM_CONDITION_NORMAL) {
+    status.set_vm_condition(wire::VM_CONDITION_PAUSED);
+    status.set_vm_reason("libvirt has not yet resumed the new guest");
+  }
   if (!network_check_ && !exit_.is_ready() && status.vm_condition() == wire::VM_CONDITION_NORMAL) {
     status.set_vm_condition(wire::VM_CONDITION_DISCONNECTED);
     status.set_vm_reason(network_check_.error().message);
@@ -231,6 +243,7 @@ Result<std::string> QemuVm::detach() {
 DetachedState QemuVm::make_detached_state() const {
   DetachedState state;
   state.set_is_incoming(needs_cont_);
+  state.set_awaits_first_resume(awaits_first_resume_);
   state.set_is_sending_externally(is_migrating_externally() ||
                                   (adoption_ && adoption_->is_sending_externally));
   state.set_instance_directory(process_->get_directory().path);
@@ -330,6 +343,7 @@ Task<> QemuVm::watch_guest() {
       co_return;
     }
     network_check_ = network_check;
+    awaits_first_resume_ &= *run_state == "prelaunch";
     if (*run_state == "running" && stop_count_ == previous_stop_count) {
       running_stop_count_ = stop_count_;
       is_powered_off_ = false;

@@ -20,6 +20,8 @@ class QemuVm : public hypervisor::VirtualMachine {
          MonitorConnection monitor_connection, GuestNetwork guest_network = {});
 
   Task<Result<>> initialize_new();
+  // For a process that libvirt has started, and whose guest it may leave paused.
+  Task<Result<>> initialize_started();
   // Writes to the console if the firmware has nothing to boot.
   void start_boot_disk_check(Network& network);
   Task<Result<>> initialize_incoming();
@@ -124,6 +126,7 @@ class QemuVm : public hypervisor::VirtualMachine {
 
   // In qemu_vm_run_state.cc.
   static bool is_resumable(const std::string& run_state);
+  bool is_client_pause(const std::string& run_state) const;
   void track_run_state(const std::string& event_name);
   Task<Result<>> ensure_guest_runs(bool should_keep_pause);
   Task<Result<>> send_cont(uint64_t previous_cont_count, Duration timeout);
@@ -159,6 +162,8 @@ class QemuVm : public hypervisor::VirtualMachine {
   std::optional<Adoption> adoption_;
   // Set on a destination until the guest has been told to run.
   bool needs_cont_ = false;
+  // From initialize_started until the guest has run. Until then, the run state prelaunch is a client's pause.
+  bool awaits_first_resume_ = false;
   // Set from the start of the memory copy until the end of the handoff.
   bool is_paused_by_client_ = false;
   Future<bool> memory_loaded_;

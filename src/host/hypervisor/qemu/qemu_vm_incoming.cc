@@ -29,6 +29,9 @@ Task<Result<>> QemuVm::initialize_incoming() {
   if (config_.spec.qemu().uses_libvirt()) {
     CO_RETURN_IF_ERROR(co_await close_gate());
   }
+  if (config_.external_start && co_await config_.external_start->process_started.wait()) {
+    CO_RETURN_IF_ERROR(co_await gate_->block_device_queries(monitor_));
+  }
   co_return {};
 }
 
@@ -49,6 +52,8 @@ Task<Result<>> QemuVm::load_state(std::string state) {
   load_guest_state(guest);
   pending_write_through_disks_.assign(guest.write_through_disks().begin(), guest.write_through_disks().end());
   if (config_.external_start) {
+    // libvirt resumes a guest that its client has paused only to complete the migration.
+    is_paused_by_client_ = co_await config_.external_start->process_started.wait();
     // QEMU may already be waiting at the gate, and then runs the guest before it reads another command.
     config_.set_write_through(has_write_through_exports_ || !pending_write_through_disks_.empty());
     const auto wait_at_gate = [this]() -> Task<Result<>> {

@@ -73,8 +73,14 @@ Task<> QemuVm::unblock_libvirt_job() {
 }
 
 Task<Result<>> QemuVm::resume_external_incoming() {
-  // QEMU answers this after libvirt's cont.
+  // QEMU answers this after libvirt's cont, or after its query of a paused guest's devices.
   CO_RETURN_IF_ERROR(co_await query_status("query-status"));
+  if (is_paused_by_client_) {
+    co_await gate_->remove_query_drives(monitor_);
+    co_await restore_write_caches();
+    // restore_pause follows.
+    co_return co_await run_command("cont", Json::object(), kNoCommandTimeout);
+  }
   if (!pending_write_through_disks_.empty()) {
     // Ends the writes that QEMU has issued without FUA.
     CO_RETURN_IF_ERROR(co_await run_command("stop", Json::object(), kNoCommandTimeout));

@@ -94,7 +94,7 @@ Task<Result<>> QemuVm::precopy_memory(hypervisor::PrecopyOptions options) {
 Task<Result<std::string>> QemuVm::stop_for_switchover(Future<TimePoint> stop_time) {
   if (config_.spec.qemu().has_domain()) {
     CO_ASSIGN_OR_RETURN(const Json status, co_await monitor_.execute_command("query-status"));
-    is_paused_by_client_ = get_string(status, "/status") == "paused";
+    is_paused_by_client_ = is_client_pause(get_string(status, "/status"));
     notify_state_observer();
   }
   const auto fail_on_resume = [this]() -> Task<Result<std::string>> {
@@ -123,7 +123,7 @@ Task<Result<>> QemuVm::prepare_guest_for_copy() {
         const std::string status,
         co_await run_with_timeout(query_status("query-status"), kResponseTimeout, "a command to QEMU"));
     if ((status == "running" && stop_count_ == previous_stop_count) ||
-        (status == "paused" && is_paused_by_client_)) {
+        (is_client_pause(status) && is_paused_by_client_)) {
       co_return {};
     }
     if (get_time() > deadline) {
@@ -145,6 +145,10 @@ Task<Result<std::string>> QemuVm::copy_memory_and_state(Future<TimePoint> stop_t
       co_await run_with_timeout(console_.fetch_output(), kResponseTimeout, "a command to QEMU"));
   CO_RETURN_IF_ERROR(co_await prepare_guest_for_copy());
   resume_grace_end_time_ = TimePoint::min();
+  // Where STOP precedes the wait for the guest's requests, any delay of stop_time would extend the pause.
+  if (transfer_->is_external() && config_.spec.qemu().has_domain() && !queue_probe_.reports_stop_first()) {
+    transfer_->allow_client_pause();
+  }
   // QEMU reads these commands during its final pass, and answers them right after it.
   const Future<Result<std::vector<std::string>>> write_through_disks;
   const Future<Result<>> last_fetch;

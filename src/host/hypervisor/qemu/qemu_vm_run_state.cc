@@ -21,12 +21,17 @@ bool QemuVm::is_resumable(const std::string& run_state) {
          run_state == "prelaunch";
 }
 
+bool QemuVm::is_client_pause(const std::string& run_state) const {
+  return run_state == "paused" || (run_state == "prelaunch" && awaits_first_resume_);
+}
+
 void QemuVm::track_run_state(const std::string& event_name) {
   stop_count_ += event_name == "STOP" || event_name == "SUSPEND" ? 1 : 0;
   if (event_name == "RESUME") {
     running_stop_count_ = stop_count_;
     resume_grace_end_time_ = stop_count_ > 0 ? get_time() + kResumeGracePeriod : TimePoint::min();
     is_paused_by_client_ &= !transfer_;
+    awaits_first_resume_ = false;
   }
   if (event_name == "STOP" && !(transfer_ && transfer_->has_started())) {
     request_failed_.set_value(true);
@@ -38,7 +43,7 @@ Task<Result<>> QemuVm::ensure_guest_runs(bool should_keep_pause) {
   while (true) {
     const uint64_t previous_cont_count = cont_count_;
     CO_ASSIGN_OR_RETURN(const std::string status, co_await query_status("query-status"));
-    if (is_resumable(status) && !(status == "paused" && should_keep_pause)) {
+    if (is_resumable(status) && !(is_client_pause(status) && should_keep_pause)) {
       CO_RETURN_IF_ERROR(co_await send_cont(previous_cont_count, kNoCommandTimeout));
     } else if (status == "finish-migrate") {
       co_await sleep_for(kStatusPollInterval);
@@ -126,7 +131,7 @@ Task<> QemuVm::retry_failed_requests() {
       condition_.record_io_error();
     }
     // Another monitor client has paused the guest on purpose.
-    if (is_resumable(status) && status != "paused" && may_start_guest()) {
+    if (is_resumable(status) && !is_client_pause(status) && may_start_guest()) {
       std::ignore = co_await send_cont(previous_cont_count, kNoCommandTimeout);
     }
   }

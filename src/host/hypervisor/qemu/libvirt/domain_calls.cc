@@ -235,6 +235,18 @@ Result<> bind_definition(Session& session, const std::string& uuid,
   return define_domain(session, bound_xml);
 }
 
+Result<> bind_managed_definition(Session& session, const std::string& uuid, const std::string& vm_name,
+                                 const hypervisor::ExportBinding& binding) {
+  ASSIGN_OR_RETURN(const auto domain, session.find_domain(uuid));
+  ASSIGN_OR_RETURN(const std::string xml, read_xml(domain, VIR_DOMAIN_XML_INACTIVE));
+  ASSIGN_OR_RETURN(const bool is_bound, is_definition_bound(xml, binding));
+  if (is_bound || virDomainIsPersistent(domain.get()) != 1) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const std::string bound_xml, make_bound_definition(xml, vm_name, binding));
+  return define_domain(session, bound_xml);
+}
+
 Result<> undefine_domain(Session& session, const std::string& uuid) {
   ASSIGN_OR_RETURN(const auto domain, session.find_domain(uuid));
   const unsigned flags = VIR_DOMAIN_UNDEFINE_KEEP_NVRAM | VIR_DOMAIN_UNDEFINE_SNAPSHOTS_METADATA |

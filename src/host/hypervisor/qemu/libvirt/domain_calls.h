@@ -39,6 +39,9 @@ Result<> define_domain(Session& session, const std::string& xml);
 // the running guest's source; the next boot would otherwise use the outdated disk.
 Result<> bind_definition(Session& session, const std::string& uuid,
                          const std::vector<hypervisor::DiskAttachment>& exports);
+// The same for an externally managed VM: see make_bound_definition.
+Result<> bind_managed_definition(Session& session, const std::string& uuid, const std::string& vm_name,
+                                 const hypervisor::ExportBinding& binding);
 // Keeps the variable store, whose file other hosts may share.
 Result<> undefine_domain(Session& session, const std::string& uuid);
 // Starts a paused QEMU. An existing definition stays unchanged.

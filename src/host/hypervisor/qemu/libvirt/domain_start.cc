@@ -3,7 +3,9 @@
 #include <csignal>
 
 #include "base/common/scope_exit.h"
+#include "base/io/race.h"
 #include "base/process/blocking_call.h"
+#include "base/uring/system_call.h"
 #include "host/hypervisor/qemu/event_recording.h"
 #include "host/hypervisor/qemu/libvirt/monitor_tunnel.h"
 #include "host/hypervisor/qemu/libvirt/variable_store.h"
@@ -13,6 +15,11 @@ namespace handoff::qemu {
 namespace {
 
 using hypervisor::VmConfig;
+
+// The hook that has asked for a start offers its definition several times a second.
+constexpr Duration kOfferTimeout = 10s;
+// libvirt may have to allocate all of the guest's RAM. Only a failure of libvirtd leaves the wait to this.
+constexpr Duration kProcessStartTimeout = 5min;
 
 // Returns the QEMU process of a domain that runs without handoff. One with a handoff disk is a stale copy.
 Result<std::optional<pid_t>> find_independent_process(Session& session, const wire::LibvirtDomain& domain) {
@@ -73,6 +80,18 @@ Result<std::string> restore_definition(Session& session, const wire::LibvirtDoma
   return domain.xml();
 }
 
+Task<Result<>> wait_for_libvirt_process(hypervisor::ExternalStart start, std::string xml) {
+  const auto wait_for_start = [&]() -> Task<Result<>> {
+    co_await start.start_process(std::move(xml));
+    co_return {};
+  };
+  const auto fail_if_abandoned = [&]() -> Task<Result<>> {
+    co_await start.abandoned.wait_until(get_time() + kProcessStartTimeout);
+    co_return make_error(ErrorCode::kFailedPrecondition, "libvirt has not started the domain's process");
+  };
+  co_return co_await race_tasks(wait_for_start(), fail_if_abandoned());
+}
+
 Task<Result<std::unique_ptr<DomainVm>>> start_process(const DriverContext& context, VmConfig config,
                                                       InstanceDirectory directory,
                                                       std::unique_ptr<Client> client, std::string xml,
@@ -87,7 +106,7 @@ Task<Result<std::unique_ptr<DomainVm>>> start_process(const DriverContext& conte
   CO_ASSIGN_OR_RETURN(xml, rewrite_domain_xml(xml, config, directory, extra_arguments));
   CO_ASSIGN_OR_RETURN(const DomainDescription description, describe_domain(xml));
   if (config.external_start) {
-    co_await config.external_start->start_process(std::move(xml));
+    CO_RETURN_IF_ERROR(co_await wait_for_libvirt_process(*config.external_start, std::move(xml)));
   } else {
     CO_RETURN_IF_ERROR(co_await call_libvirt(*client, create_domain, xml));
   }
@@ -97,6 +116,36 @@ Task<Result<std::unique_ptr<DomainVm>>> start_process(const DriverContext& conte
   CO_RETURN_IF_ERROR(co_await vm->initialize_disks());
   std::ignore = co_await stop_initial_recording(directory, vm->wait_for_process_exit());
   has_started = true;
+  co_return vm;
+}
+
+// It does not call libvirt, which is waiting for its hook.
+Task<Result<std::unique_ptr<DomainVm>>> admit_domain(const DriverContext& context, VmConfig config,
+                                                     InstanceDirectory directory) {
+  const std::optional<std::string> xml =
+      co_await config.external_start->offered_definition.wait_until(get_time() + kOfferTimeout);
+  if (!xml) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "libvirt is no longer starting the domain");
+  }
+  CO_ASSIGN_OR_RETURN(const bool is_bound, is_definition_bound(*xml, config.export_binding));
+  if (!is_bound || config.disks.empty()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the definition does not name the exports of host {1}; repeat 'handoff vm adopt {0} "
+                         "--host {1} --external'",
+                         config.spec.name(), context.options.host_name);
+  }
+  const std::string link_path = get_start_link(config.export_binding).path;
+  const auto create_link = [link_path, directory]() -> Result<> {
+    unlink(link_path.c_str());
+    return uring::check_system_call(symlink(directory.path.c_str(), link_path.c_str()), "create", link_path);
+  };
+  CO_RETURN_IF_ERROR(co_await uring::call_on_worker(create_link));
+  auto started =
+      co_await start_process(context, std::move(config), directory, context.create_client(), *xml, {});
+  co_await uring::call_on_worker([link_path] { return unlink(link_path.c_str()); });
+  CO_ASSIGN_OR_RETURN(auto vm, std::move(started));
+  CO_RETURN_IF_ERROR(co_await vm->initialize_started());
+  vm->start_tracking();
   co_return vm;
 }
 
@@ -146,6 +195,9 @@ Task<Result<std::unique_ptr<DomainVm>>> connect_to_domain(const DriverContext& c
 
 Task<Result<std::unique_ptr<DomainVm>>> boot_domain(const DriverContext& context, VmConfig config,
                                                     InstanceDirectory directory) {
+  if (config.external_start) {
+    co_return co_await admit_domain(context, std::move(config), std::move(directory));
+  }
   const wire::LibvirtDomain domain = config.spec.qemu().domain();
   const bool is_last_host = domain.host_name() == context.options.host_name;
   const auto client = context.create_client();
@@ -166,6 +218,9 @@ Task<Result<std::unique_ptr<DomainVm>>> boot_domain(const DriverContext& context
     CO_RETURN_IF_ERROR(co_await vm->initialize_disks());
     vm->initialize_adopted({});
     vm->continue_after_adoption();
+  } else if (config.spec.has_external_management()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the domain does not run, and only libvirt starts it");
   } else {
     CO_ASSIGN_OR_RETURN(std::string xml, co_await call_libvirt(*client, restore_definition, domain,
                                                                is_last_host, !config.disks.empty()));

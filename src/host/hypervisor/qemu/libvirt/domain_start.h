@@ -10,6 +10,7 @@ Task<Result<wire::InspectDomainResponse>> inspect_domain(const DriverContext& co
                                                          wire::InspectDomainRequest request);
 
 // Takes over the domain if it already runs on this host without a handoff disk, and otherwise boots it.
+// Only libvirt boots an externally managed one, with config.external_start.
 Task<Result<std::unique_ptr<DomainVm>>> boot_domain(const DriverContext& context, hypervisor::VmConfig config,
                                                     InstanceDirectory directory);
 Task<Result<std::unique_ptr<DomainVm>>> create_incoming_domain(const DriverContext& context,

@@ -90,9 +90,7 @@ Task<Result<>> DomainVm::refresh_state() {
     CO_RETURN_IF_ERROR(co_await call_libvirt(*client_, define_domain, previous.xml()));
     needs_definition_ = false;
   }
-  CO_RETURN_IF_ERROR(
-      co_await call_libvirt(*client_, bind_definition, uuid_,
-                            has_guest_exited_ ? std::vector<DiskAttachment>() : get_config().disks));
+  CO_RETURN_IF_ERROR(co_await update_binding());
   previous.set_host_name(context_.options.host_name);
   uint64_t ended_change_count = observed_change_count_;
   if (const uint64_t change_count = started_change_count_; change_count != ended_change_count) {
@@ -122,6 +120,26 @@ Task<Result<>> DomainVm::refresh_state() {
         sent == sent_definition_ && sent != spec.qemu().domain().xml() + hardware_xml;
   }
   co_return {};
+}
+
+Task<Result<>> DomainVm::update_binding() {
+  const hypervisor::VmConfig& config = get_config();
+  if (!config.spec.has_external_management()) {
+    co_return co_await call_libvirt(*client_, bind_definition, uuid_,
+                                    has_guest_exited_ ? std::vector<DiskAttachment>() : config.disks);
+  }
+  // The manager may already be replacing the definition.
+  if (has_guest_exited_) {
+    co_return {};
+  }
+  co_return co_await call_libvirt(*client_, bind_managed_definition, uuid_, config.spec.name(),
+                                  config.export_binding);
+}
+
+void DomainVm::handle_next_start() {
+  if (has_guest_exited_) {
+    exit_.set_value({.is_guest_shutdown = true, .reason = "libvirt is starting the domain again"});
+  }
 }
 
 // Gives `reported` the requirements of its network devices.

@@ -47,7 +47,7 @@ class DomainVm final : public QemuVm {
   // Replaces initialize_incoming. It does not call libvirt, which may be waiting for its hook.
   Task<Result<>> initialize_destination();
   Task<std::string> wait_for_process_exit() { return get_process().wait_for_exit(); }
-  // Follows initialize_new or initialize_adopted.
+  // Follows initialize_new, initialize_started or initialize_adopted.
   void start_tracking(bool is_paused_for_restart = false);
   // A crash of the daemon may precede the first refresh, so the error policies are needed from the start.
   void record_error_policies(const std::vector<DomainDisk>& disks);
@@ -67,6 +67,7 @@ class DomainVm final : public QemuVm {
   Task<Result<>> set_disks(std::vector<hypervisor::DiskAttachment> disks) override;
   Task<Result<wire::ChangeDomainResponse>> change_domain(wire::ChangeDomainRequest request) override;
   void pin_until_change_ends() override;
+  void handle_next_start() override;
   void set_end_cause(hypervisor::EndCause cause) override { end_cause_ = cause; }
   std::optional<Task<>> delay_destruction() override;
   Task<> wait_until_detachable() override;
@@ -78,6 +79,7 @@ class DomainVm final : public QemuVm {
   DetachedState make_detached_state() const override;
   Result<> update_supervision();
   Task<Result<>> refresh_state();
+  Task<Result<>> update_binding();
   Task<> refresh_network(wire::QemuSpec& reported);
   void refresh_disk_devices();
   // Returns the top block node of each device.

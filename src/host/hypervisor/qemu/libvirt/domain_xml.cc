@@ -1,5 +1,6 @@
 #include "host/hypervisor/qemu/libvirt/domain_xml.h"
 
+#include <filesystem>
 #include <pugixml.hpp>
 #include <regex>
 #include <sstream>
@@ -97,6 +98,30 @@ void set_source(xml_node source, const DiskAttachment& disk) {
   set_attributes(ensure_child(source, "host"), {{"transport", "unix"}, {"socket", disk.socket_path}});
   // libvirt ignores it before version 9.2.
   set_attributes(ensure_child(source, "reconnect"), {{"delay", std::to_string(kReconnectDelay.count())}});
+}
+
+void set_default_error_policy(xml_node source) {
+  if (const xml_node driver = source.parent().child("driver"); driver.attribute("error_policy").empty()) {
+    set_attributes(driver, {{"error_policy", "stop"}});
+  }
+}
+
+// Returns the <source> of each handoff disk, with the export that `binding` gives it.
+std::vector<std::pair<xml_node, DiskAttachment>> list_bound_sources(
+    xml_node domain, const hypervisor::ExportBinding& binding) {
+  std::vector<std::pair<xml_node, DiskAttachment>> sources;
+  for (const pugi::xpath_node& source : domain.select_nodes("devices/disk//source")) {
+    if (const std::string disk_name = get_disk_name(source.node()); !disk_name.empty()) {
+      sources.emplace_back(source.node(), DiskAttachment{.socket_path = binding.socket_path,
+                                                         .export_name = hypervisor::format_export_name(
+                                                             disk_name, 0, binding.attachment_id)});
+    }
+  }
+  return sources;
+}
+
+std::string format_attachment_id(const hypervisor::ExportBinding& binding) {
+  return fmt::format("0x{:016x}", binding.attachment_id);
 }
 
 void describe_disk(xml_node node, DomainDescription& description) {
@@ -221,15 +246,55 @@ Result<std::string> rewrite_domain_xml(const std::string& xml, const hypervisor:
                         quote_text(disk_name), config.spec.name());
     }
     set_source(source.node(), *disk);
-    if (const xml_node driver = source.parent().child("driver"); driver.attribute("error_policy").empty()) {
-      set_attributes(driver, {{"error_policy", "stop"}});
-    }
+    set_default_error_policy(source.node());
   }
   std::vector<std::string> arguments = make_control_arguments(directory);
   arguments.insert(arguments.end(), extra_arguments.begin(), extra_arguments.end());
   remove_process_settings(document.document_element());
   add_process_settings(document.document_element(), config.spec.name(), arguments);
   return format_xml(document);
+}
+
+InstanceDirectory get_start_link(const hypervisor::ExportBinding& binding) {
+  return {std::filesystem::path(binding.socket_path)
+              .replace_filename(fmt::format("link-{:016x}", binding.attachment_id))};
+}
+
+Result<std::string> make_bound_definition(const std::string& xml, const std::string& vm_name,
+                                          const hypervisor::ExportBinding& binding) {
+  ASSIGN_OR_RETURN(const auto document, parse_xml(xml));
+  const xml_node domain = document.document_element();
+  remove_process_settings(domain);
+  const auto sources = list_bound_sources(domain, binding);
+  for (const auto& [source, disk] : sources) {
+    set_source(source, disk);
+    set_default_error_policy(source);
+  }
+  if (!sources.empty()) {
+    add_process_settings(domain, vm_name, make_control_arguments(get_start_link(binding)));
+    set_attributes(domain.child("metadata").child("handoff:vm"),
+                   {{"attachment", format_attachment_id(binding)}});
+  }
+  return format_xml(document);
+}
+
+Result<bool> is_definition_bound(const std::string& xml, const hypervisor::ExportBinding& binding) {
+  ASSIGN_OR_RETURN(const auto document, parse_xml(xml));
+  const xml_node domain = document.document_element();
+  const auto sources = list_bound_sources(domain, binding);
+  if (sources.empty()) {
+    return domain.select_nodes("metadata/handoff:vm").empty();
+  }
+  const auto is_bound = [](const auto& entry) {
+    const auto& [source, disk] = entry;
+    return get_text(source, "@name") == disk.export_name &&
+           get_text(source, "host/@socket") == disk.socket_path &&
+           source.select_nodes("../driver[not(@error_policy)]").empty();
+  };
+  return std::ranges::all_of(sources, is_bound) &&
+         get_text(domain, "metadata/handoff:vm/@attachment") == format_attachment_id(binding) &&
+         get_text(domain, "qemu:commandline/qemu:arg[@value='-pidfile']/following-sibling::*/@value") ==
+             get_start_link(binding).get_pid_path();
 }
 
 Result<std::string> copy_element(const char* name, const std::string& source_xml,

@@ -5,6 +5,9 @@
 // A handoff disk is an NBD source on a Unix socket. In a definition, the socket is kDefinitionSocket and the
 // export is the disk's name. In a running domain and its definition, they are those of the current
 // attachment.
+//
+// No hook can change the XML of a domain that libvirt starts. The definition of an externally managed VM is
+// therefore always bound: it has the exports, the marker and the QEMU arguments for its next start.
 
 #include "host/hypervisor/hypervisor.h"
 #include "host/hypervisor/qemu/instance_directory.h"
@@ -64,6 +67,14 @@ Result<std::string> make_definition_xml(const std::string& xml,
 Result<std::string> rewrite_domain_xml(const std::string& xml, const hypervisor::VmConfig& config,
                                        const InstanceDirectory& directory,
                                        const std::vector<std::string>& extra_arguments);
+
+// The path that a bound definition has for its instance directory. It is a link while libvirt starts QEMU.
+InstanceDirectory get_start_link(const hypervisor::ExportBinding& binding);
+// A definition without a handoff disk loses its binding instead, so that it does not depend on handoff.
+Result<std::string> make_bound_definition(const std::string& xml, const std::string& vm_name,
+                                          const hypervisor::ExportBinding& binding);
+// Whether libvirt's `xml` has all that make_bound_definition would set.
+Result<bool> is_definition_bound(const std::string& xml, const hypervisor::ExportBinding& binding);
 
 // Returns target_xml with the top-level element `name` of source_xml instead of its own.
 Result<std::string> copy_element(const char* name, const std::string& source_xml,

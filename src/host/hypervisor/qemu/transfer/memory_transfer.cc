@@ -18,6 +18,8 @@ constexpr Duration kMinTimerSynchronizationAge = 4s;
 constexpr Duration kMinBlockedFreezeDuration = 30ms;
 // QEMU cannot pause a copy, and 0 is unlimited.
 constexpr uint64_t kHeldBytesPerSecond = 64 * kKiB;
+// A migration that libvirt has silently given up blocks the VM's other operations until then.
+constexpr Duration kMaxExternalStartTimeout = 2min;
 // QEMU's default.
 constexpr uint64_t kDefaultMultifdChannelCount = 2;
 // From this version on, `cont` restores the run state suspended.
@@ -174,9 +176,15 @@ void MemoryTransfer::handle_event(const Json& event) {
   }
   const std::string name = get_string(event, "/event");
   const std::string status = name == "MIGRATION" ? get_string(event, "/data/status") : "";
-  // A guest that a disk error had already stopped gets no STOP event.
-  if ((name == "STOP" || status == "pre-switchover") && !stop_time_.is_ready()) {
-    record_stop(get_event_time(event));
+  if (name == "STOP" && is_client_pause_allowed_ && !stop_time_.is_ready()) {
+    const TimePoint event_time = get_event_time(event);
+    unclassified_stop_time_ = std::min(options_.interruptions->start_time.value_or(event_time), event_time);
+    tasks_.spawn(classify_stop());
+  } else if ((name == "STOP" || status == "pre-switchover") && !stop_time_.is_ready()) {
+    // A guest that a disk error or a client had already stopped gets no STOP event.
+    record_stop(unclassified_stop_time_.value_or(get_event_time(event)));
+  } else if (name == "RESUME" && client_pause_time_ && !stop_time_.is_ready()) {
+    record_interruption(get_time() - *std::exchange(client_pause_time_, std::nullopt));
   }
   const bool is_later_pass = name == "MIGRATION_PASS" && get_integer(event, "/data/pass") > 1;
   if (is_later_pass) {
@@ -211,6 +219,23 @@ void MemoryTransfer::handle_event(const Json& event) {
     const std::optional<Error> error = options_.memory_link->get_error();
     completed_.set_value(make_error(ErrorCode::kUnavailable, "QEMU's memory transfer ended as {}{}", status,
                                     error ? ": " + error->message : ""));
+  }
+}
+
+// Only the run state shows who has stopped the guest. QEMU answers once it has flushed the disks.
+Task<> MemoryTransfer::classify_stop() {
+  const TimePoint stop_time = unclassified_stop_time_.value_or(get_time());
+  const Result<Json> status = co_await monitor_.execute_command(
+      "query-status", Json::object(),
+      std::max<Duration>(stop_time + options_.pause_deadline / 2 - get_time(), 1ms));
+  unclassified_stop_time_.reset();
+  if (stop_time_.is_ready()) {
+    co_return;
+  }
+  if (status && get_string(*status, "/status") == "paused") {
+    client_pause_time_ = stop_time;
+  } else {
+    record_stop(stop_time);
   }
 }
 
@@ -276,7 +301,7 @@ void MemoryTransfer::record_stop(TimePoint event_time) {
   measurements_.cancel_all();
   std::optional<TimePoint>& start_time = options_.interruptions->start_time;
   const TimePoint freeze_time = std::min(start_time.value_or(event_time), event_time);
-  start_time = freeze_time - throttle_duration_;
+  start_time = client_pause_time_.value_or(freeze_time - throttle_duration_);
   stop_time_.set_value(freeze_time);
 }
 
@@ -315,9 +340,10 @@ Task<Result<>> MemoryTransfer::wait_for_external_start(Json parameters) {
   parameters["multifd-channels"] = kDefaultMultifdChannelCount;
   CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate-set-parameters", std::move(parameters)));
   options_.external_copy_allowed.value_or(Future<bool>()).set_value(true);
-  if (!co_await set_up_.wait_until(get_time() + options_.converge_timeout)) {
+  if (const Duration timeout = std::min(options_.converge_timeout, kMaxExternalStartTimeout);
+      !co_await set_up_.wait_until(get_time() + timeout)) {
     co_return make_error(ErrorCode::kTimeout, "libvirt did not start to copy the memory within {}",
-                         format_duration(options_.converge_timeout));
+                         format_duration(timeout));
   }
   co_return co_await set_external_hold(options_.memory_link->report_external_copy(0));
 }

@@ -37,6 +37,9 @@ class MemoryTransfer {
   bool has_started_final_pass() const { return final_pass_started_.is_ready(); }
   Task<bool> wait_for_final_pass() const { return final_pass_started_.wait(); }
 
+  // A client of libvirt may pause the guest so that the copy converges. The pause deadline then starts only
+  // with the final pass.
+  void allow_client_pause() { is_client_pause_allowed_ = true; }
   void handle_event(const Json& event);
   // Precondition: !has_stopped_guest().
   void record_stop(TimePoint event_time);
@@ -44,6 +47,7 @@ class MemoryTransfer {
   void yank_channels();
 
  private:
+  Task<> classify_stop();
   Task<> measure_freezes();
   void record_interruption(Duration duration) const;
   bool may_stream_freeze_guest() const;
@@ -67,6 +71,10 @@ class MemoryTransfer {
   Duration throttle_duration_{};
   // Of the latest synchronization of the dirty bitmap, after the first pass.
   TimePoint synchronization_time_ = kNoDeadline;
+  bool is_client_pause_allowed_ = false;
+  // The start of a stop whose cause is still unknown, and of a pause by a client.
+  std::optional<TimePoint> unclassified_stop_time_;
+  std::optional<TimePoint> client_pause_time_;
   bool has_started_ = false;
   bool has_guest_resumed_ = false;
   bool has_guest_suspended_ = false;

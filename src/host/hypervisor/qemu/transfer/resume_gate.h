@@ -12,6 +12,10 @@ namespace handoff::qemu {
 // The gate is an NBD export of an empty qcow2 image, whose reads wait while it is closed. They never fail,
 // not even if this object is destroyed, because QEMU would skip the node in its next attempt.
 // QEMU answers no command while it waits.
+//
+// libvirt does not resume a paused guest, and would end the source before the commit. The last step of its
+// migration still queries the destination's block devices, which reads the bitmap directory of each qcow2
+// image. A second export has such a directory, so that step waits at the gate as well.
 class ResumeGate {
  public:
   // The gate starts open.
@@ -19,6 +23,11 @@ class ResumeGate {
 
   // The first call gives QEMU its block node.
   Task<Result<>> close(QmpClient& monitor);
+  // Gives QEMU drives whose query waits, and counts as a request. Precondition: the gate is closed, and
+  // QEMU has not begun to load a guest.
+  Task<Result<>> block_device_queries(QmpClient& monitor);
+  // Precondition: the gate is open.
+  Task<> remove_query_drives(QmpClient& monitor);
   // Like close, for the block node that QEMU may have from an earlier daemon.
   void hold_requests();
   void open();
@@ -31,13 +40,14 @@ class ResumeGate {
 
  private:
   class Image;
+  class RequestQueue;
 
   ResumeGate(std::unique_ptr<Listener> listener, std::string socket_path);
   Task<Result<>> add_block_node(QmpClient& monitor);
 
   bool has_block_node_ = false;
   std::string socket_path_;
-  std::shared_ptr<Image> image_;
+  std::shared_ptr<RequestQueue> requests_;
   nbd::Server server_;
 };
 
