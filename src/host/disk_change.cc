@@ -4,6 +4,7 @@
 
 #include "base/io/combinators.h"
 #include "base/io/race.h"
+#include "protocol/layers.h"
 
 namespace handoff::host {
 namespace {
@@ -17,6 +18,18 @@ Task<Result<>> run_step(Task<Result<>> step, Duration timeout, std::string name,
     co_return Failure(co_await cancellation.wait());
   };
   co_return co_await race_tasks(run_with_timeout(std::move(step), timeout, name), fail_on_cancellation());
+}
+
+// The convergence slows the guest's writes, so it starts only when flushes no longer halve the dirty data.
+Task<Result<>> write_back_disks(attachment::DiskSet& disks) {
+  for (uint64_t previous_bytes = UINT64_MAX; !disks.get_writeback_status().is_converged;) {
+    const uint64_t dirty_bytes = disks.get_writeback_status().dirty_bytes;
+    if (dirty_bytes > std::exchange(previous_bytes, dirty_bytes) / 2) {
+      break;
+    }
+    CO_RETURN_IF_ERROR(co_await disks.flush());
+  }
+  co_return co_await disks.converge_writeback();
 }
 
 // A read in flight would keep the replaced ownership group alive, which would compete with its successor.
@@ -43,7 +56,7 @@ Task<Result<PreparedDisks>> prepare_disk_change(attachment::Attachment& attachme
       .disks = std::make_shared<attachment::DiskSet>(attachment.get_environment(), change.layout)};
   CO_ASSIGN_OR_RETURN(prepared.promised_epoch, co_await prepared.disks->get_ownership().probe_promised_epoch(
                                                    attachment.get_ownership().list_checkpoints()));
-  CO_RETURN_IF_ERROR(co_await run_step(attachment.get_disks().converge_writeback(), kWritebackTimeout,
+  CO_RETURN_IF_ERROR(co_await run_step(write_back_disks(attachment.get_disks()), kWritebackTimeout,
                                        "the writeback", change.cancellation));
   CO_RETURN_IF_ERROR(change.check_request());
   const auto hold_requests = [&]() -> Task<Result<>> {
@@ -65,6 +78,11 @@ ownership::FinalPositions list_removed_log_ends(const ownership::OwnershipGroup&
   for (const wire::DiskLayout& disk : layout.disks()) {
     for (const wire::LogLayout& log : disk.overlay().logs()) {
       remaining_log_ids.insert(log.log_id());
+    }
+    if (const wire::VolumeLayout* layer = wire::find_sealing_layer(disk)) {
+      for (const wire::LogLayout& log : layer->logs()) {
+        remaining_log_ids.insert(log.log_id());
+      }
     }
   }
   ownership::FinalPositions ends;

@@ -385,6 +385,7 @@ void Host::register_control_requests(rpc::Server& server, Runtime& runtime) {
   route_by_group(wire::kUpdateLayout, update_layout);
   route_by_group(wire::kReadLogEnd, read_log_end);
   route_by_group(wire::kReplaceDisks, replace_disks);
+  route_by_group(wire::kSealDisks, seal_disks);
   route_by_group(wire::kInspectDomain, inspect_domain);
   route_by_group(wire::kBindDomain, bind_domain);
   route_by_group(wire::kChangeDomain, change_domain);

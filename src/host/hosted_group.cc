@@ -125,6 +125,8 @@ void HostedGroup::request_disk_change(const DiskChange& change) {
     life_cycle_.enter_state(ChangingDisks{change});
     transition_requested_.notify_all();
   } else {
+    attachment_.update_layout(change.layout);
+    update_record();
     finish_disk_change(change);
   }
 }
@@ -514,6 +516,8 @@ Task<Result<>> HostedGroup::run_disk_change(DiskChange change) {
     co_return reacquired;
   }
   life_cycle_.enter_state(Owned());
+  // The next process must not acquire a layer that the controller knows as sealed.
+  update_record();
   finish_disk_change(change);
   co_return {};
 }

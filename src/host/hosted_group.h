@@ -55,8 +55,7 @@ class HostedGroup {
   // Precondition: the group is new or Incoming.
   void receive_handoff(wire::PrepareRequest request);
   Result<> start_handoff(wire::StartMigrationRequest request);
-  // Succeeds at once if the group has the disks of change.layout. Otherwise the clean blocks of the disks'
-  // overlays leave the cache.
+  // Succeeds at once if the group has the disks of change.layout.
   void request_disk_change(const DiskChange& change);
   // Ends any handoff, stops the VM, flushes and detaches. The result is an error if ownership was lost first.
   Future<Result<wire::CloseGroupResponse>> request_close();

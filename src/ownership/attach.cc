@@ -7,13 +7,11 @@
 #include "ownership/election.h"
 #include "ownership/holder.h"
 #include "ownership/ownership_group.h"
-#include "protocol/size_record.h"
 
 namespace handoff::ownership {
 namespace {
 
 constexpr Duration kAcquisitionTimeout = 30s;
-constexpr Duration kReplicationTimeout = 100ms;
 constexpr Duration kMinEpochCheckInterval = 50ms;
 
 // No record is sent below the minimum epoch, which a forced recovery may raise after the election.
@@ -35,7 +33,7 @@ Task<Result<>> run_acquisition(Holder& holder, wire::OpenMode mode, Epoch max_ow
     CO_ASSIGN_OR_RETURN(Election election, co_await win_election(logs, mode, max_owner_epoch, check_request));
     const Result<> started =
         co_await race_tasks(holder.start_recovered_epoch(election.epoch, std::move(election.ownership_tail),
-                                                         kElectionStragglerTimeout),
+                                                         kElectionStragglerTimeout, election.is_takeover),
                             fail_below_min_epoch(logs, election.epoch));
     if (started || machine.is_in<Ended>() || machine.get_epoch() >= get_min_epoch(logs)) {
       co_return started;
@@ -51,21 +49,6 @@ Task<Result<>> run_acquisition(Holder& holder, wire::OpenMode mode, Epoch max_ow
     // leases again, because the recovery may have erased the fence.
     mode = wire::OPEN_MODE_TAKEOVER;
     max_owner_epoch = machine.get_epoch();
-  }
-}
-
-// Gives the healthy replicas outside the quorum a short time to receive the end of each log.
-Task<> wait_for_replication(std::span<ReplicatedLog* const> logs) {
-  for (ReplicatedLog* log : logs) {
-    log->find_leader()->announce_commit();
-  }
-  const auto is_fully_replicated = [](ReplicatedLog* log) {
-    return log->find_leader() == nullptr || log->find_leader()->is_fully_replicated();
-  };
-  const TimePoint deadline = get_time() + kReplicationTimeout;
-  Backoff backoff(250us, 5ms);
-  while (get_time() < deadline && !std::ranges::all_of(logs, is_fully_replicated)) {
-    co_await backoff.wait_for_retry();
   }
 }
 
@@ -150,14 +133,17 @@ Task<Result<Epoch>> OwnershipGroup::probe_promised_epoch(wire::LogCheckpoints ch
   CO_ASSIGN_OR_RETURN(const auto polls,
                       co_await probe_logs(holder_->get_logs().get_owned_logs(), kElectionStragglerTimeout));
   for (size_t index = 0; index < polls.size(); ++index) {
-    const GroupLogs& logs = holder_->get_logs();
-    if (const wire::VolumeLayout* disk = logs.find_disk_of_first_log(*logs.get_owned_logs()[index])) {
-      CO_RETURN_IF_ERROR(
-          wire::update_size_record(*disk, polls[index].find_most_advanced()->state.metadata()));
+    GroupLogs& logs = holder_->get_logs();
+    if (const auto update = logs.get_metadata_update(*logs.get_owned_logs()[index], /*is_takeover=*/false)) {
+      CO_RETURN_IF_ERROR(update(polls[index].find_most_advanced()->state.metadata()));
     }
   }
   co_return std::ranges::max_element(polls, {}, &QuorumResponse::get_max_promised_epoch)
       ->get_max_promised_epoch();
+}
+
+void OwnershipGroup::raise_read_floors(const wire::LogCheckpoints& checkpoints) {
+  adopt_known_ends(holder_->get_logs(), checkpoints);
 }
 
 Task<Result<>> OwnershipGroup::reacquire_after_restart(Epoch last_epoch, wire::LogCheckpoints checkpoints,

@@ -57,10 +57,16 @@ void exempt_handoff_records(ReplicatedLog& log) {
 }  // namespace
 
 Task<Result<>> Destination::check_fitness() {
+  // update_layout may replace a chain during the check.
+  std::vector<GroupLogs::Chain> chains;
+  chains.reserve(holder_.get_logs().get_disk_count());
+  for (size_t index = 0; index < holder_.get_logs().get_disk_count(); ++index) {
+    chains.push_back(holder_.get_logs().get_chain(index));
+  }
   std::vector<Task<Result<>>> checks;
   checks.push_back(holder_.connect_logs());
   checks.push_back(verify_paths(holder_.get_logs().list_used_logs()));
-  return run_all(std::move(checks));
+  co_return co_await run_all(std::move(checks));
 }
 
 // Serving needs no committed epoch start of a data log: reads name the final position, and later records

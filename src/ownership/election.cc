@@ -130,10 +130,13 @@ Task<Result<ElectionProbe>> probe_for_election(std::span<ReplicatedLog* const> l
   }
 }
 
+bool is_detached(const QuorumResponse& poll) {
+  return decode_ownership_record(poll.find_most_advanced()->state).state() == wire::OWNERSHIP_STATE_DETACHED;
+}
+
 // The earlier holder needs a quorum for its lease, and that quorum shares a replica with the fenced one.
 Duration get_lease_wait(const QuorumResponse& poll) {
-  if (decode_ownership_record(poll.find_most_advanced()->state).state() == wire::OWNERSHIP_STATE_DETACHED ||
-      !is_guard_enabled("lease_wait")) {
+  if (is_detached(poll) || !is_guard_enabled("lease_wait")) {
     return 0s;
   }
   uint64_t remaining_ns = 0;
@@ -228,7 +231,7 @@ Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::
         }
         co_await sleep_until(lease_end_time);
         CO_RETURN_IF_ERROR(check_request ? check_request() : Result<>());
-        co_return Election{fence.epoch, std::move(*recovery.tail)};
+        co_return Election{fence.epoch, std::move(*recovery.tail), !is_detached(recovery.poll)};
       }
       failure = Failure(recovery.tail.error());
       observed_epoch = fence.epoch;

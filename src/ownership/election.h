@@ -37,6 +37,8 @@ Task<Result<std::vector<QuorumResponse>>> probe_logs(std::span<ReplicatedLog* co
 struct Election {
   Epoch epoch;
   replication::LogTail ownership_tail;
+  // The previous owner has not detached, so its unflushed writes are lost.
+  bool is_takeover = false;
 };
 
 // Returns once a quorum of the ownership log, logs[0], has promised a new epoch and all earlier leases have

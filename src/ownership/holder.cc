@@ -6,6 +6,8 @@
 namespace handoff::ownership {
 namespace {
 
+constexpr Duration kReplicationTimeout = 100ms;
+
 // Reads need only a known end of the log, and a full server may never accept the epoch start.
 Task<Result<>> continue_data_log(ReplicatedLog& log, Epoch epoch) {
   CO_ASSIGN_OR_RETURN(const Future<Result<>> start, co_await log.continue_at_epoch(epoch));
@@ -15,7 +17,46 @@ Task<Result<>> continue_data_log(ReplicatedLog& log, Epoch epoch) {
   co_return {};
 }
 
+// The log gets no record after its epoch start, whose position therefore includes every write. An interrupted
+// attempt has appended no data, so its repetition recovers the log again.
+Task<Result<>> seal_log(ReplicatedLog& log, Epoch epoch, Duration straggler_timeout,
+                        replication::MetadataUpdate update_metadata) {
+  log.stop_leading({ErrorCode::kCancelled, "the seal is repeated at a higher epoch"});
+  CO_RETURN_IF_ERROR(
+      co_await log.recover_and_start_epoch(epoch, straggler_timeout, std::move(update_metadata)));
+  CO_RETURN_IF_ERROR(log.get_replicas().get_status());
+  if (const replication::WindowRecord* record = log.find_leader()->find_last_uncommitted_record()) {
+    co_return co_await record->completion.wait();
+  }
+  co_return {};
+}
+
+void close_logs(std::span<ReplicatedLog* const> logs, const Error& error) {
+  for (ReplicatedLog* log : logs) {
+    log->close(error);
+  }
+}
+
+Task<> close_sealed_logs(std::span<ReplicatedLog* const> logs) {
+  co_await wait_for_replication(logs);
+  close_logs(logs, {ErrorCode::kNotOwner, "the log is sealed"});
+}
+
 }  // namespace
+
+Task<> wait_for_replication(std::span<ReplicatedLog* const> logs) {
+  for (ReplicatedLog* log : logs) {
+    log->find_leader()->announce_commit();
+  }
+  const auto is_fully_replicated = [](ReplicatedLog* log) {
+    return log->find_leader() == nullptr || log->find_leader()->is_fully_replicated();
+  };
+  const TimePoint deadline = get_time() + kReplicationTimeout;
+  Backoff backoff(250us, 5ms);
+  while (get_time() < deadline && !std::ranges::all_of(logs, is_fully_replicated)) {
+    co_await backoff.wait_for_retry();
+  }
+}
 
 Holder::Holder(replication::StoragePool& pool, wire::GroupLayout layout)
     : context_(pool.get_context()),
@@ -47,9 +88,9 @@ void Holder::handle_transition() {
     reacquisition_.cancel_tasks();
     data_log_monitor_.cancel_tasks();
     replica_confirmation_.cancel_tasks();
-    for (ReplicatedLog* log : logs_.get_owned_logs()) {
-      log->close(error);
-    }
+    sealed_log_task_.cancel_all();
+    close_logs(logs_.get_owned_logs(), error);
+    close_logs(logs_.get_sealing_logs(), error);
     if (end->cause == Ended::kLost) {
       loss_.set_value(error);
     }
@@ -117,19 +158,28 @@ Task<Result<>> Holder::connect_logs() {
 // The ownership record commits before any data log is touched. An owner that recovers its own last ownership
 // record therefore knows that it is still the leader of the data logs, and needs no recovery there.
 Task<Result<>> Holder::start_recovered_epoch(Epoch epoch, replication::LogTail ownership_tail,
-                                             Duration straggler_timeout) {
+                                             Duration straggler_timeout, bool is_takeover) {
   CO_RETURN_IF_ERROR((machine_.check_state<Electing, Reacquiring>("acquire")));
   const auto owned = logs_.get_ownership_log().start_epoch(
       epoch, std::move(ownership_tail), machine_.start_recovered_epoch(epoch).SerializeAsString());
   CO_RETURN_IF_ERROR(co_await owned.wait());
   std::vector<Task<Result<>>> starts;
   for (ReplicatedLog* log : logs_.get_data_logs()) {
-    starts.push_back(log->find_leader() ? continue_data_log(*log, epoch)
-                                        : log->recover_and_start_epoch(epoch, straggler_timeout,
-                                                                       logs_.find_disk_of_first_log(*log)));
+    replication::MetadataUpdate update = logs_.get_metadata_update(*log, is_takeover);
+    if (std::ranges::count(logs_.get_sealing_logs(), log) > 0) {
+      starts.push_back(seal_log(*log, epoch, straggler_timeout, std::move(update)));
+    } else if (log->find_leader() != nullptr) {
+      starts.push_back(continue_data_log(*log, epoch));
+    } else {
+      starts.push_back(log->recover_and_start_epoch(epoch, straggler_timeout, std::move(update)));
+    }
   }
   CO_RETURN_IF_ERROR(co_await run_all(std::move(starts)));
-  co_return machine_.check_state<Acquiring, Recommitting>("acquire");
+  CO_RETURN_IF_ERROR((machine_.check_state<Acquiring, Recommitting>("acquire")));
+  if (logs_.finish_seals()) {
+    sealed_log_task_.spawn(close_sealed_logs(logs_.get_sealing_logs()));
+  }
+  co_return {};
 }
 
 Task<Result<>> Holder::drain_logs(std::string_view operation) {

@@ -32,9 +32,10 @@ class Holder {
 
   // Opens all connections and learns the memberships. Fails unless a quorum of every owned log answers.
   Task<Result<>> connect_logs();
-  // Commits the OWNED record, and then starts `epoch` on the data logs.
+  // Commits the OWNED record, and then starts `epoch` on the data logs, which seals the sealing layers.
+  // is_takeover is Election::is_takeover.
   Task<Result<>> start_recovered_epoch(Epoch epoch, replication::LogTail ownership_tail,
-                                       Duration straggler_timeout = {});
+                                       Duration straggler_timeout = {}, bool is_takeover = false);
   // Enters Owned, and appends the pin if it has changed since the last record.
   void start_serving();
   // See OwnershipGroup.
@@ -62,6 +63,12 @@ class Holder {
   Reacquisition reacquisition_{*this};
   DataLogMonitor data_log_monitor_{logs_, machine_, reacquisition_};
   ReplicaConfirmation replica_confirmation_{logs_, machine_};
+  // Replicates the ends of the sealed logs, and then closes them.
+  TaskScope sealed_log_task_;
 };
+
+// Gives the healthy replicas outside the quorum a short time to receive the end of each log.
+// Precondition: every log has a leader.
+Task<> wait_for_replication(std::span<ReplicatedLog* const> logs);
 
 }  // namespace handoff::ownership

@@ -23,6 +23,15 @@ replication::VolumeStore& OwnershipGroup::get_disk(size_t disk_index) {
   return holder_->get_logs().get_disk(disk_index);
 }
 
+std::vector<std::shared_ptr<replication::VolumeStore>> OwnershipGroup::get_chain(size_t disk_index) const {
+  const GroupLogs::Chain& chain = holder_->get_logs().get_chain(disk_index);
+  return {chain.begin(), chain.end()};
+}
+
+void OwnershipGroup::set_chain_observer(std::function<void(size_t disk_index)> observer) {
+  holder_->get_logs().set_chain_observer(std::move(observer));
+}
+
 wire::GroupLayout OwnershipGroup::get_layout() const { return holder_->get_logs().get_layout(); }
 
 void OwnershipGroup::update_layout(const wire::GroupLayout& layout) {

@@ -27,10 +27,14 @@ class OwnershipGroup {
   ~OwnershipGroup();
 
   replication::VolumeStore& get_disk(size_t disk_index);
-  // Contains the newest known memberships.
+  // In the order of wire::list_chain. A sealing layer must not be read before the group has been acquired.
+  std::vector<std::shared_ptr<replication::VolumeStore>> get_chain(size_t disk_index) const;
+  // Contains the newest known memberships and chains. Once the group has been acquired, no layer is sealing.
   wire::GroupLayout get_layout() const;
-  // Adopts the memberships that are newer than the known ones.
+  // Adopts the memberships and chains that are newer than the known ones.
   void update_layout(const wire::GroupLayout& layout);
+  // `observer` is called when update_layout has changed the result of get_chain.
+  void set_chain_observer(std::function<void(size_t disk_index)> observer);
   // Returns GroupStatus.layout_digest.
   uint64_t compute_layout_digest() const;
   // 0 before the first acquisition.
@@ -81,8 +85,11 @@ class OwnershipGroup {
       std::function<void()> on_state_change,
       const std::function<void(size_t disk_index, size_t log_index)>& on_checkpoint_change);
   // Returns the highest epoch that a quorum of any log reports as promised. Fails if the layout predates a
-  // resize, as the reacquisition would. `checkpoints` are those of the group that this one will replace.
+  // resize or a seal, as the reacquisition would. `checkpoints` are those of the group that this one will
+  // replace.
   Task<Result<Epoch>> probe_promised_epoch(wire::LogCheckpoints checkpoints);
+  // Applies that group's last checkpoints. get_layout then has them as the positions of the sealing layers.
+  void raise_read_floors(const wire::LogCheckpoints& checkpoints);
 
   // Sets OwnershipRecord.is_pinned in all later records. An owner also appends one, if its last record
   // differs.

@@ -5,6 +5,7 @@
 #include "base/common/names.h"
 #include "protocol/disk_limits.h"
 #include "protocol/extents.h"
+#include "protocol/layers.h"
 #include "protocol/limits.h"
 
 namespace handoff::wire {
@@ -27,13 +28,42 @@ Result<> validate_servers(const google::protobuf::RepeatedPtrField<StorageServer
 
 Result<> validate_volume(const VolumeLayout& volume) {
   RETURN_IF_ERROR(validate_range({0, volume.size()}));
-  if (volume.segment_size() == 0 || volume.segment_size() % kSegmentAlignment != 0 || volume.logs().empty()) {
+  if (volume.segment_size() == 0 || volume.segment_size() % kSegmentAlignment != 0 || volume.logs().empty() ||
+      volume.logs_size() > kMaxLogsPerDisk) {
     return make_error(ErrorCode::kInvalidArgument,
                       "invalid volume layout: volume_id={} segment_size={} log_count={}", volume.volume_id(),
                       volume.segment_size(), volume.logs_size());
   }
   for (const LogLayout& log : volume.logs()) {
     RETURN_IF_ERROR(validate_membership(log.membership()));
+  }
+  return {};
+}
+
+Result<> validate_layers(const DiskLayout& disk) {
+  if (disk.layers_size() > kMaxLayerCount) {
+    return make_error(ErrorCode::kInvalidArgument, "disk {} has more than {} layers: layer_count={}",
+                      quote_text(disk.name()), kMaxLayerCount, disk.layers_size());
+  }
+  std::set<uint64_t> volume_ids{disk.overlay().volume_id()};
+  std::set<uint64_t> log_ids;
+  for (const LogLayout& log : disk.overlay().logs()) {
+    log_ids.insert(log.log_id());
+  }
+  const auto is_new_log = [&](const LogLayout& log) { return log_ids.insert(log.log_id()).second; };
+  for (const VolumeLayout& layer : disk.layers()) {
+    RETURN_IF_ERROR(validate_volume(layer));
+    if (!volume_ids.insert(layer.volume_id()).second || !std::ranges::all_of(layer.logs(), is_new_log)) {
+      return make_error(ErrorCode::kInvalidArgument, "disk {} names a volume or a log twice: volume_id={}",
+                        quote_text(disk.name()), layer.volume_id());
+    }
+    if (&layer != find_sealing_layer(disk) &&
+        (layer.is_sealing() || layer.sealed_positions_size() != layer.logs_size())) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "a layer of disk {} is not sealed: volume_id={} position_count={} log_count={}",
+                        quote_text(disk.name()), layer.volume_id(), layer.sealed_positions_size(),
+                        layer.logs_size());
+    }
   }
   return {};
 }
@@ -103,6 +133,7 @@ Result<> validate_layout(const GroupLayout& layout) {
       RETURN_IF_ERROR(validate_disk_limits(disk.limits().limits()));
     }
     RETURN_IF_ERROR(validate_volume(disk.overlay()));
+    RETURN_IF_ERROR(validate_layers(disk));
     if (disk.has_base()) {
       RETURN_IF_ERROR(validate_volume(disk.base()));
     }

@@ -1,6 +1,39 @@
 #include "protocol/size_record.h"
 
 namespace handoff::wire {
+namespace {
+
+// Returns whether `record` has changed.
+Result<bool> apply_size(const VolumeLayout& layout, SizeRecord& record) {
+  if (record.size() > layout.size()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the disk is larger on storage than in the request; repeat the command: "
+                      "volume_id={:x} size={} stored_size={}",
+                      layout.volume_id(), layout.size(), record.size());
+  }
+  if (!layout.is_resized() || record.size() == layout.size()) {
+    return false;
+  }
+  record.set_size(layout.size());
+  record.clear_log_ids();
+  for (const LogLayout& log : layout.logs()) {
+    record.add_log_ids(log.log_id());
+  }
+  return true;
+}
+
+bool has_seal(const SizeRecord& record, const VolumeLayout& layout) {
+  return record.sealed_volume_id() != 0 && record.sealed_volume_id() == layout.volume_id();
+}
+
+Failure make_seal_error(const SizeRecord& record) {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the disk has a later snapshot on storage than in the request; repeat the command: "
+                    "volume_id={:x} successor_volume_id={:x}",
+                    record.sealed_volume_id(), record.successor_volume_id());
+}
+
+}  // namespace
 
 SizeRecord decode_size_record(const std::string& metadata) {
   SizeRecord record;
@@ -9,21 +42,27 @@ SizeRecord decode_size_record(const std::string& metadata) {
 
 Result<std::optional<std::string>> update_size_record(const VolumeLayout& layout,
                                                       const std::string& recovered_metadata) {
-  const uint64_t stored_size = decode_size_record(recovered_metadata).size();
-  if (stored_size > layout.size()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the disk is larger on storage than in the request; repeat the command: "
-                      "volume_id={:x} size={} stored_size={}",
-                      layout.volume_id(), layout.size(), stored_size);
+  SizeRecord record = decode_size_record(recovered_metadata);
+  if (has_seal(record, layout)) {
+    return make_seal_error(record);
   }
-  if (!layout.is_resized() || stored_size == layout.size()) {
+  ASSIGN_OR_RETURN(const bool has_changed, apply_size(layout, record));
+  return has_changed ? std::optional(record.SerializeAsString()) : std::nullopt;
+}
+
+Result<std::optional<std::string>> seal_size_record(const VolumeLayout& layer, uint64_t successor_volume_id,
+                                                    bool is_takeover, const std::string& recovered_metadata) {
+  SizeRecord record = decode_size_record(recovered_metadata);
+  RETURN_IF_ERROR(apply_size(layer, record));
+  if (has_seal(record, layer)) {
+    if (record.successor_volume_id() != successor_volume_id) {
+      return make_seal_error(record);
+    }
     return std::nullopt;
   }
-  SizeRecord record;
-  record.set_size(layout.size());
-  for (const LogLayout& log : layout.logs()) {
-    record.add_log_ids(log.log_id());
-  }
+  record.set_sealed_volume_id(layer.volume_id());
+  record.set_successor_volume_id(successor_volume_id);
+  record.set_is_sealed_after_takeover(is_takeover);
   return record.SerializeAsString();
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
-// The first log of a resized disk has a SizeRecord as its metadata. docs/internals/protocol.md has the
-// rules.
+// The first log of a resized disk or a layer has a SizeRecord as its metadata. docs/internals/protocol.md has
+// the rules.
 
 #include <optional>
 #include <string>
@@ -17,8 +17,12 @@ inline constexpr uint32_t kMaxSizeRecordSize = 128;
 SizeRecord decode_size_record(const std::string& metadata);
 
 // Returns the metadata that an owner must commit on the first log before it serves `layout`, or nullopt if
-// recovered_metadata is current. Fails if `layout` predates a resize, and so would hide data.
+// recovered_metadata is current. Fails if `layout` predates a resize or a seal, and so would hide data.
 Result<std::optional<std::string>> update_size_record(const VolumeLayout& layout,
                                                       const std::string& recovered_metadata);
+// The same for the first log of a sealing layer, which the overlay successor_volume_id replaces. An existing
+// seal keeps its is_sealed_after_takeover. Fails if that has another successor.
+Result<std::optional<std::string>> seal_size_record(const VolumeLayout& layer, uint64_t successor_volume_id,
+                                                    bool is_takeover, const std::string& recovered_metadata);
 
 }  // namespace handoff::wire

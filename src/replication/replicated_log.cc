@@ -4,7 +4,6 @@
 #include "base/common/log.h"
 #include "protocol/catalog_ids.h"
 #include "protocol/limits.h"
-#include "protocol/size_record.h"
 #include "replication/recovery.h"
 
 namespace handoff::replication {
@@ -70,7 +69,7 @@ Future<Result<>> ReplicatedLog::start_epoch(Epoch epoch, std::optional<LogTail> 
 }
 
 Task<Result<>> ReplicatedLog::recover_and_start_epoch(Epoch epoch, Duration straggler_timeout,
-                                                      const wire::VolumeLayout* disk) {
+                                                      MetadataUpdate update_metadata) {
   Backoff backoff(1ms, 200ms);
   TimePoint warning_time = get_time() + kRecoveryWarningDelay;
   while (true) {
@@ -88,9 +87,8 @@ Task<Result<>> ReplicatedLog::recover_and_start_epoch(Epoch epoch, Duration stra
                              replicas_.get_log_id(), last.epoch, last.sequence, floor.epoch, floor.sequence);
       }
       std::optional<std::string> metadata;
-      if (disk != nullptr) {
-        CO_ASSIGN_OR_RETURN(
-            metadata, wire::update_size_record(*disk, recovery.poll.find_most_advanced()->state.metadata()));
+      if (update_metadata) {
+        CO_ASSIGN_OR_RETURN(metadata, update_metadata(recovery.poll.find_most_advanced()->state.metadata()));
       }
       // The previous process of this owner left no write in doubt, so no replica has one that a later
       // recovery could add. Reads then need no commit, which a full server may never accept.

@@ -11,6 +11,9 @@ namespace handoff::replication {
 // below the tail limit of storage.
 inline constexpr size_t kMaxDiscardBacklogCount = 16384;
 
+// Gets a log's recovered metadata. Returns the metadata of its epoch start, or nullopt to keep the value.
+using MetadataUpdate = std::function<Result<std::optional<std::string>>(const std::string&)>;
+
 // One holder's handle to a log, across the epochs in which it leads that log.
 class ReplicatedLog {
  public:
@@ -28,9 +31,9 @@ class ReplicatedLog {
   // that succeeds, a higher epoch has superseded this one, or the log is closed or deleted. It fails, and
   // appends nothing, if the log lacks the read floor or contradicts the checkpoint. It waits for the
   // commit of the epoch start, unless the checkpoint has the last write and the size record stays.
-  // The first log of a disk gets its layout as `disk`, and applies update_size_record to it.
+  // It also fails if update_metadata does, which may be null.
   Task<Result<>> recover_and_start_epoch(Epoch epoch, Duration straggler_timeout = {},
-                                         const wire::VolumeLayout* disk = nullptr);
+                                         MetadataUpdate update_metadata = {});
 
   // For a data log that this holder leads: starts `epoch`, which the ownership log has granted, after
   // withdrawing the uncommitted records. It fails like recover_and_start_epoch. The result is that of

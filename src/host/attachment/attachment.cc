@@ -3,6 +3,7 @@
 #include "base/common/log.h"
 #include "base/common/names.h"
 #include "host/nbd/uri.h"
+#include "protocol/layers.h"
 
 namespace handoff::attachment {
 
@@ -25,7 +26,7 @@ std::vector<hypervisor::DiskAttachment> Attachment::list_exports(const wire::Gro
     const size_t disk_index = layout.has_hot_plug() ? 0 : exports.size();
     exports.push_back(
         {.disk_name = disk.name(),
-         .volume_id = VolumeId(disk.overlay().volume_id()),
+         .volume_id = VolumeId(wire::get_disk_id(disk)),
          .size = disk.overlay().size(),
          .base_size = disk.base().size(),
          .socket_path = environment_.socket_path,
@@ -95,9 +96,13 @@ void Attachment::register_hypervisor() {
 }
 
 Result<> Attachment::check_removed_disks_are_unused(const wire::GroupLayout& layout) const {
-  const auto remaining = list_exports(layout);
-  for (const hypervisor::DiskAttachment& disk : exports_) {
-    if (std::ranges::count(remaining, disk.volume_id, &hypervisor::DiskAttachment::volume_id) == 0 &&
+  const wire::GroupLayout current = get_ownership().get_layout();
+  for (int index = 0; index < current.disks_size(); ++index) {
+    const auto is_same_disk = [&](const wire::DiskLayout& next) {
+      return wire::has_overlay_of(next, current.disks(index));
+    };
+    const hypervisor::DiskAttachment& disk = exports_[index];
+    if (std::ranges::none_of(layout.disks(), is_same_disk) &&
         environment_.nbd_server.has_connections(disk.export_name)) {
       return make_error(ErrorCode::kFailedPrecondition, "disk {} still has a connection", disk.disk_name);
     }
@@ -118,6 +123,7 @@ void Attachment::replace_disks(std::shared_ptr<DiskSet> disks, Epoch promised_ep
   disks->inherit_state(get_disks(), promised_epoch);
   const std::shared_ptr<DiskSet> previous_disks = access_.replace_disks(std::move(disks));
   layout_observer_();
+  get_disks().take_clean_blocks(*previous_disks);
   observe_storage_lease();
   update_exports();
   if (vm_) {

@@ -55,8 +55,9 @@ class Attachment {
   void reset_to_incoming();
   // Fails if a disk that `layout` lacks has a client.
   Result<> check_removed_disks_are_unused(const wire::GroupLayout& layout) const;
-  // Keeps the connections to the disks that both sets have. Precondition: the requests are quiesced.
-  // promised_epoch is the result of their probe_promised_epoch.
+  // Keeps the connections to the disks that both sets have, and their cached blocks. Precondition: the
+  // requests are quiesced, and every write has committed. promised_epoch is the result of their
+  // probe_promised_epoch.
   void replace_disks(std::shared_ptr<DiskSet> disks, Epoch promised_epoch);
   // Must follow replace_disks, and may be repeated. Precondition: the group has a VM.
   Task<Result<>> pass_disks_to_vm() { return vm_->set_disks(exports_); }

@@ -3,30 +3,68 @@
 #include "base/common/scope_exit.h"
 #include "base/flow/constants.h"
 #include "base/io/combinators.h"
+#include "protocol/layers.h"
 
 namespace handoff::attachment {
 
 DiskSet::DiskSet(const Environment& environment, const wire::GroupLayout& layout)
     : ownership_(environment.storage_pool, layout),
       publisher_(environment.cache_shard.get_region(), ownership_, layout) {
-  for (const wire::DiskLayout& disk : layout.disks()) {
-    add_cache(environment, disk, {.record = publisher_.get_disk_record(caches_.size())});
+  for (int index = 0; index < layout.disks_size(); ++index) {
+    add_cache(environment, {.record = publisher_.get_disk_record(index)});
   }
+  observe_chains();
 }
 
 DiskSet::DiskSet(const Environment& environment, const wire::GroupLayout& layout,
                  cache::RecoveredGroup recovered)
     : ownership_(environment.storage_pool, layout), publisher_(recovered, ownership_, layout) {
-  for (const wire::DiskLayout& disk : layout.disks()) {
-    add_cache(environment, disk, std::move(recovered.disks[caches_.size()]));
+  for (cache::DiskMemory& memory : recovered.disks) {
+    add_cache(environment, std::move(memory));
+  }
+  observe_chains();
+}
+
+void DiskSet::add_cache(const Environment& environment, cache::DiskMemory memory) {
+  const size_t index = caches_.size();
+  caches_.push_back(std::make_unique<cache::CachedDisk>(environment.cache_shard, ownership_.get_disk(index),
+                                                        ownership_.get_chain(index), std::move(memory)));
+}
+
+void DiskSet::observe_chains() {
+  ownership_.set_chain_observer(
+      [this](size_t index) { caches_[index]->replace_chain(ownership_.get_chain(index)); });
+}
+
+void DiskSet::inherit_state(const DiskSet& previous, Epoch promised_epoch) {
+  ownership_.raise_read_floors(previous.ownership_.list_checkpoints());
+  publisher_.inherit_state(previous.ownership_, promised_epoch);
+}
+
+void DiskSet::take_clean_blocks(DiskSet& previous) {
+  previous.publisher_.erase_record();
+  const wire::GroupLayout layout = ownership_.get_layout();
+  const wire::GroupLayout previous_layout = previous.ownership_.get_layout();
+  std::vector<bool> is_taken(previous.caches_.size());
+  for (int index = 0; index < layout.disks_size(); ++index) {
+    for (int previous_index = 0; previous_index < previous_layout.disks_size(); ++previous_index) {
+      const wire::DiskLayout& previous_disk = previous_layout.disks(previous_index);
+      if (!is_taken[previous_index] && wire::has_overlay_of(layout.disks(index), previous_disk) &&
+          layout.disks(index).overlay().size() >= previous_disk.overlay().size()) {
+        caches_[index]->take_clean_blocks(*previous.caches_[previous_index]);
+        is_taken[previous_index] = true;
+        break;
+      }
+    }
   }
 }
 
-void DiskSet::add_cache(const Environment& environment, const wire::DiskLayout& disk,
-                        cache::DiskMemory memory) {
-  auto base = disk.has_base() ? environment.storage_pool.open_image(disk.base()) : nullptr;
-  caches_.push_back(std::make_unique<cache::CachedDisk>(
-      environment.cache_shard, ownership_.get_disk(caches_.size()), std::move(base), std::move(memory)));
+Task<> DiskSet::load_layer_maps(Duration timeout) {
+  const auto load_map = [](cache::CachedDisk& disk) -> Task<Result<>> {
+    co_await disk.load_layer_map();
+    co_return {};
+  };
+  std::ignore = co_await run_with_timeout(run_on_caches(load_map), timeout, "loading the layer maps");
 }
 
 Task<Result<>> DiskSet::reacquire_after_crash() {

@@ -23,9 +23,12 @@ class DiskSet {
   // resumes the writeback. It retries through storage failures, and must be called only once.
   Task<Result<>> reacquire_after_crash();
   // See OwnershipPublisher.
-  void inherit_state(const DiskSet& previous, Epoch promised_epoch) {
-    publisher_.inherit_state(previous.ownership_, promised_epoch);
-  }
+  void inherit_state(const DiskSet& previous, Epoch promised_epoch);
+  // Erases the region's record of `previous`, and continues its caches of the disks that both sets have.
+  // Preconditions: `previous` has no uncommitted data, and this set has served no request.
+  void take_clean_blocks(DiskSet& previous);
+  // See CachedDisk::load_layer_map. It returns after `timeout` at the latest, and the loads then continue.
+  Task<> load_layer_maps(Duration timeout);
 
   ownership::OwnershipGroup& get_ownership() { return ownership_; }
   // In layout order.
@@ -41,7 +44,8 @@ class DiskSet {
   Task<Result<>> flush_for_switchover();
 
  private:
-  void add_cache(const Environment& environment, const wire::DiskLayout& disk, cache::DiskMemory memory);
+  void add_cache(const Environment& environment, cache::DiskMemory memory);
+  void observe_chains();
   Task<Result<>> run_on_caches(const std::function<Task<Result<>>(cache::CachedDisk&)>& operation);
 
   ownership::OwnershipGroup ownership_;

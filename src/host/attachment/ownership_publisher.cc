@@ -76,7 +76,7 @@ OwnershipPublisher::OwnershipPublisher(cache::RecoveredGroup& recovered, ownersh
   observe_ownership(layout);
 }
 
-OwnershipPublisher::~OwnershipPublisher() {
+void OwnershipPublisher::erase_record() {
   if (record_) {
     record_->state.clear();
     ownership_.set_restart_observers([] {}, [](size_t /*disk_index*/, size_t /*log_index*/) {});

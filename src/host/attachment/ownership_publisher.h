@@ -15,8 +15,7 @@ class OwnershipPublisher {
   // Takes the record of `recovered`, and restores `ownership` from it.
   OwnershipPublisher(cache::RecoveredGroup& recovered, ownership::OwnershipGroup& ownership,
                      const wire::GroupLayout& layout);
-  // Erases the record.
-  ~OwnershipPublisher();
+  ~OwnershipPublisher() { erase_record(); }
   OwnershipPublisher(const OwnershipPublisher&) = delete;
   OwnershipPublisher& operator=(const OwnershipPublisher&) = delete;
 
@@ -27,6 +26,8 @@ class OwnershipPublisher {
   // Publishes the state of `previous`, whose ownership this group is about to continue with other disks. A
   // log that `previous` lacks may have records up to promised_epoch.
   void inherit_state(const ownership::OwnershipGroup& previous, Epoch promised_epoch);
+  // No recovery finds the group afterwards.
+  void erase_record();
 
  private:
   void observe_ownership(const wire::GroupLayout& layout);

@@ -71,6 +71,21 @@ void CacheShard::discard_unclaimed_groups() {
   }
 }
 
+std::shared_ptr<LayerMap> CacheShard::share_layer_map(VolumeChain layers) {
+  std::erase_if(layer_maps_, [](const auto& entry) { return entry.second.expired(); });
+  std::vector<const replication::VolumeStore*> key;
+  key.reserve(layers.size());
+  for (const auto& layer : layers) {
+    key.push_back(layer.get());
+  }
+  std::weak_ptr<LayerMap>& entry = layer_maps_[std::move(key)];
+  std::shared_ptr<LayerMap> map = entry.lock();
+  if (!map) {
+    entry = map = std::make_shared<LayerMap>(std::move(layers), get_base_layer().get_map_budget());
+  }
+  return map;
+}
+
 BlockTable& CacheShard::add_table(std::unique_ptr<BlockTable> table) {
   pool_.add_disks(1);
   // The pressure threshold depends on the disk count.

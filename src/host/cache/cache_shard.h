@@ -5,6 +5,7 @@
 
 #include "base/io/sync.h"
 #include "host/cache/cache_pool.h"
+#include "host/cache/read/layer_map.h"
 #include "protocol/cache.pb.h"
 
 namespace handoff::cache {
@@ -62,6 +63,8 @@ class CacheShard {
   size_t get_shared_dirty_block_count() const { return pool_.get_shared_dirty_block_count(); }
   ShardCounters& get_counters() { return counters_; }
   BaseLayer& get_base_layer() { return pool_.get_base_layer(); }
+  // All disks of the shard whose chains have these layers share one map.
+  std::shared_ptr<LayerMap> share_layer_map(VolumeChain layers);
   Runtime& get_runtime() { return *slot_.runtime; }
 
   // The table takes part in eviction until retire_table.
@@ -111,6 +114,8 @@ class CacheShard {
   Condition table_retired_;
   int64_t unpublished_dirty_count_ = 0;
   std::vector<Condition*> pressure_listeners_;
+  // A map keeps the stores of its key alive.
+  std::map<std::vector<const replication::VolumeStore*>, std::weak_ptr<LayerMap>> layer_maps_;
   TaskScope scope_;
 };
 

@@ -8,12 +8,12 @@
 namespace handoff::cache {
 
 struct CachedDisk::Components {
-  Components(CacheShard& shard, replication::VolumeStore& overlay_store,
-             std::shared_ptr<replication::VolumeStore> base_store, DiskMemory& memory)
+  Components(CacheShard& shard, replication::VolumeStore& overlay_store, VolumeChain chain,
+             DiskMemory& memory)
       : cache_shard(shard),
         store(overlay_store),
         overlay(shard, store, memory),
-        base(shard, std::move(base_store)),
+        base(shard, std::move(chain)),
         dirty_blocks(shard.get_dirty_blocks_factory()(shard, store.get_geometry(), overlay)),
         writeback(shard, store, *dirty_blocks),
         reader(shard, store, overlay, base),
@@ -23,7 +23,7 @@ struct CachedDisk::Components {
   CacheShard& cache_shard;
   replication::VolumeStore& store;
   OverlayCache overlay;
-  BaseImage base;
+  LayerChain base;
   std::unique_ptr<DirtyBlocks> dirty_blocks;
   Writeback writeback;
   DiskReader reader;
@@ -37,9 +37,9 @@ struct CachedDisk::Components {
   bool has_accepted_write = false;
 };
 
-CachedDisk::CachedDisk(CacheShard& shard, replication::VolumeStore& overlay,
-                       std::shared_ptr<replication::VolumeStore> base, DiskMemory memory)
-    : components_(std::make_unique<Components>(shard, overlay, std::move(base), memory)) {
+CachedDisk::CachedDisk(CacheShard& shard, replication::VolumeStore& overlay, VolumeChain chain,
+                       DiskMemory memory)
+    : components_(std::make_unique<Components>(shard, overlay, std::move(chain), memory)) {
   if (memory.dirty_queues.empty()) {
     components_->writeback.start_writeback({});
     return;
@@ -54,6 +54,18 @@ void CachedDisk::resume_writeback() {
 }
 
 CachedDisk::~CachedDisk() = default;
+
+void CachedDisk::take_clean_blocks(CachedDisk& previous) {
+  components_->overlay.take_clean_blocks(previous.components_->overlay);
+  components_->base.take_used_ranges(previous.components_->base);
+  components_->recent_writes = previous.components_->recent_writes;
+  // The blocks name the attempts that have sent them.
+  components_->attempt_count = previous.components_->attempt_count;
+}
+
+void CachedDisk::replace_chain(VolumeChain chain) { components_->base.replace_volumes(std::move(chain)); }
+
+Task<> CachedDisk::load_layer_map() { return components_->base.load_map(); }
 
 uint64_t CachedDisk::get_size() const { return components_->store.get_geometry().size; }
 

@@ -14,16 +14,23 @@ namespace handoff::cache {
 // Once an append has failed, which means that ownership is lost, every write and flush fails.
 class CachedDisk final : public BlockDevice {
  public:
-  // `shard` and `overlay` must outlive the disk. `base` is null without a base image; a fill in flight
-  // keeps it alive, at most until `shard` is destroyed.
-  CachedDisk(CacheShard& shard, replication::VolumeStore& overlay,
-             std::shared_ptr<replication::VolumeStore> base, DiskMemory memory = {});
+  // `shard` and `overlay` must outlive the disk. `chain` has the sealed volumes below the overlay, which only
+  // requests, updates and load_layer_map read.
+  CachedDisk(CacheShard& shard, replication::VolumeStore& overlay, VolumeChain chain, DiskMemory memory = {});
   // Discards the overlay state, dirty or not, in O(1). Precondition: no call is in progress.
   ~CachedDisk() override;
 
   // Must be called once for a recovered disk, when the overlay accepts appends or never will. Until then, a
   // flush waits, and no other request is allowed.
   void resume_writeback();
+
+  // Continues the cache of `previous`, whose contents this disk has. Preconditions: this disk has served no
+  // request; `previous` has no uncommitted data, serves no further request, and no recovery would find it.
+  void take_clean_blocks(CachedDisk& previous);
+  // Precondition: `chain` has the same contents as the current one. Reads in flight are repeated on it.
+  void replace_chain(VolumeChain chain);
+  // Learns which layer has each extent, which a read would otherwise ask first.
+  Task<> load_layer_map();
 
   uint64_t get_size() const override;
   Task<Result<BufferList>> read(ByteRange range) override;

@@ -1,5 +1,6 @@
 #include "host/cache/overlay_cache.h"
 
+#include "base/common/log.h"
 #include "base/common/scope_exit.h"
 #include "protocol/limits.h"
 
@@ -236,6 +237,15 @@ void OverlayCache::discard_extents(std::span<const Extent> extents) {
     }
   }
   shard_.publish_memory_usage();
+}
+
+void OverlayCache::take_clean_blocks(OverlayCache& previous) {
+  const BlockTable& blocks = *previous.table_;
+  HANDOFF_CHECK(table_->get_block_count() == 0 && blocks.get_clean_count() == blocks.get_block_count(),
+                "cannot take the blocks: block_count={} previous_block_count={} previous_clean_count={}",
+                table_->get_block_count(), blocks.get_block_count(), blocks.get_clean_count());
+  publisher_.adopt_blocks(blocks.get_owner().id);
+  std::swap(table_, previous.table_);
 }
 
 void OverlayCache::discard_all() {

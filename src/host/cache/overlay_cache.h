@@ -62,6 +62,9 @@ class OverlayCache {
   void discard_extents(std::span<const Extent> extents);
   void discard_all();
 
+  // See CachedDisk::take_clean_blocks. A block may then hold data that only the disk's chain has on storage.
+  void take_clean_blocks(OverlayCache& previous);
+
  private:
   struct Fill {
     ByteRange range;

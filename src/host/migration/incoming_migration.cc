@@ -11,6 +11,7 @@ namespace {
 // Without the surrender record, the source waits for the lease to expire instead.
 constexpr Duration kAcquisitionAbortTimeout = 300ms;
 constexpr Duration kMaxIdleTimeout = 72h;
+constexpr Duration kLayerMapTimeout = 3s;
 // The RESUMED record proves nothing about the data logs, so it follows a check of all logs that is at most
 // this old. The source requests one twice as often, so only a long pause includes a check.
 constexpr Duration kMaxCheckAge = 200ms;
@@ -244,6 +245,8 @@ Task<Result<wire::PrepareResponse>> IncomingMigration::prepare_attachment() {
   wire::PrepareResponse response;
   *response.mutable_id() = id_;
   CO_RETURN_IF_ERROR(co_await check_storage());
+  // The guest's first reads after the pause then need no further request.
+  co_await attachment_.get_disks().load_layer_maps(kLayerMapTimeout);
   if (request_.has_vm() && !external_start_) {
     CO_RETURN_IF_ERROR(co_await create_vm());
     if (request_.vm().has_qemu()) {

@@ -3,6 +3,7 @@
 #include "base/common/names.h"
 #include "base/io/combinators.h"
 #include "protocol/enum_names.h"
+#include "protocol/layers.h"
 #include "protocol/membership.h"
 
 namespace handoff::host {
@@ -151,6 +152,24 @@ Task<Result<ownership::FinalPositions>> change_disks(GroupTable& table, Request 
   }
 }
 
+// Succeeds if neither this process nor the next one reads an older chain than those of `layout`.
+Result<> record_chains(const GroupTable& table, HostedGroup& group, const wire::GroupLayout& layout) {
+  if (std::ranges::all_of(layout.disks(), [](const auto& disk) { return disk.chain_version() == 0; })) {
+    return {};
+  }
+  RETURN_IF_ERROR(check_not_stopping(table, GroupId(layout.group_id())));
+  group.update_record();
+  const wire::GroupLayout current = group.get_attachment().get_ownership().get_layout();
+  for (const wire::DiskLayout& disk : current.disks()) {
+    if (std::ranges::any_of(layout.disks(),
+                            [&](const auto& other) { return wire::has_newer_chain(other, disk); })) {
+      return make_error(ErrorCode::kUnavailable, "disk {} cannot take its new chain yet: chain_version={}",
+                        quote_text(disk.name()), disk.chain_version());
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Task<Result<wire::GroupStatus>> open_group(GroupTable& table, wire::OpenGroupRequest request) {
@@ -158,6 +177,9 @@ Task<Result<wire::GroupStatus>> open_group(GroupTable& table, wire::OpenGroupReq
   const wire::OpenMode mode = request.mode();
   if (!wire::OpenMode_IsValid(mode)) {
     co_return make_error(ErrorCode::kInvalidArgument, "unknown open mode: mode={}", static_cast<int>(mode));
+  }
+  if (mode == wire::OPEN_MODE_INCOMING) {
+    CO_RETURN_IF_ERROR(wire::check_layers_are_sealed(request.layout()));
   }
   CO_RETURN_IF_ERROR(admit_request(table, group_id, request));
   Result<HostedGroup*> group = table.find_group(group_id);
@@ -219,6 +241,7 @@ Task<Result<wire::Empty>> update_layout(GroupTable& table, wire::UpdateLayoutReq
   if (std::ranges::any_of(request.layout().disks(), &wire::DiskLayout::has_limits)) {
     group->update_record();
   }
+  CO_RETURN_IF_ERROR(record_chains(table, *group, request.layout()));
   co_return wire::Empty();
 }
 
@@ -232,6 +255,17 @@ Task<Result<wire::ReplaceDisksResponse>> replace_disks(GroupTable& table, wire::
   CO_ASSIGN_OR_RETURN(*response.mutable_final_positions(), co_await change_disks(table, request));
   CO_ASSIGN_OR_RETURN(const HostedGroup* group, table.find_group(GroupId(request.layout().group_id())));
   *response.mutable_status() = group->get_status();
+  co_return response;
+}
+
+Task<Result<wire::SealDisksResponse>> seal_disks(GroupTable& table, wire::SealDisksRequest request) {
+  CO_RETURN_IF_ERROR(co_await change_disks(table, request));
+  CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(GroupId(request.layout().group_id())));
+  wire::SealDisksResponse response;
+  *response.mutable_status() = group->get_status();
+  *response.mutable_layout() = group->get_attachment().get_ownership().get_layout();
+  // Another change may have begun.
+  CO_RETURN_IF_ERROR(wire::check_layers_are_sealed(response.layout()));
   co_return response;
 }
 

@@ -13,6 +13,7 @@ Task<Result<wire::Empty>> fence_group(GroupTable& table, wire::FenceGroupRequest
 Task<Result<wire::Empty>> update_layout(GroupTable& table, wire::UpdateLayoutRequest request);
 Task<Result<wire::LogEnd>> read_log_end(GroupTable& table, wire::ReadLogEndRequest request);
 Task<Result<wire::ReplaceDisksResponse>> replace_disks(GroupTable& table, wire::ReplaceDisksRequest request);
+Task<Result<wire::SealDisksResponse>> seal_disks(GroupTable& table, wire::SealDisksRequest request);
 Task<Result<wire::InspectDomainResponse>> inspect_domain(GroupTable& table,
                                                          wire::InspectDomainRequest request);
 Task<Result<wire::Empty>> bind_domain(GroupTable& table, wire::BindDomainRequest request);

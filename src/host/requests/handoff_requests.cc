@@ -3,6 +3,7 @@
 #include "host/disk_change.h"
 #include "host/migration/link_probe.h"
 #include "host/migration/memory_listener.h"
+#include "protocol/layers.h"
 #include "protocol/membership.h"
 #include "protocol/methods/migration_methods.h"
 
@@ -47,6 +48,7 @@ Task<> supersede_other_attempt(GroupTable& table, GroupId group_id, MigrationId 
 
 Task<Result<Reply<wire::PrepareResponse>>> prepare_handoff(GroupTable& table, wire::PrepareRequest request) {
   CO_RETURN_IF_ERROR(wire::validate_layout(request.layout()));
+  CO_RETURN_IF_ERROR(wire::check_layers_are_sealed(request.layout()));
   const GroupId group_id{request.layout().group_id()};
   const MigrationId migration_id{request.migration_id()};
   if (table.get_history().find_outcome(migration_id) == nullptr) {
@@ -66,9 +68,10 @@ Task<Result<Reply<wire::PrepareResponse>>> prepare_handoff(GroupTable& table, wi
     (*group)->receive_handoff(request);
   } else if ((*group)->get_life_cycle().is_in<group_state::Incoming>()) {
     if (!has_same_disks((*group)->get_attachment().get_ownership().get_layout(), request.layout())) {
-      co_return make_error(ErrorCode::kFailedPrecondition,
-                           "the incoming export has another size than the owner's; detach it: group_id={}",
-                           group_id);
+      co_return make_error(
+          ErrorCode::kFailedPrecondition,
+          "the incoming export has another size or snapshot than the owner's; detach it: group_id={}",
+          group_id);
     }
     (*group)->receive_handoff(request);
   }

@@ -32,9 +32,12 @@ class TestDisk {
  public:
   TestDisk(TestHost& host, MemoryVolume& volume, std::shared_ptr<MemoryVolumeStore> base = nullptr,
            size_t shard_index = 0, DiskMemory memory = {})
+      : TestDisk(host, volume, base ? VolumeChain{base} : VolumeChain(), shard_index, std::move(memory)) {}
+  TestDisk(TestHost& host, MemoryVolume& volume, const VolumeChain& chain, size_t shard_index = 0,
+           DiskMemory memory = {})
       : store(volume),
         disk(host.node.call(
-            [&] { return CachedDisk(*host.shards[shard_index], store, base, std::move(memory)); },
+            [&] { return CachedDisk(*host.shards[shard_index], store, chain, std::move(memory)); },
             shard_index)),
         node_(host.node),
         shard_index_(shard_index) {}

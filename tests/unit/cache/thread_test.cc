@@ -15,7 +15,7 @@ constexpr Version kImageVersion = 1;
 Task<> run_guest(CacheShard& shard, MemoryVolume& image, uint64_t seed) {
   MemoryVolume volume(kGeometry);
   MemoryVolumeStore store(volume);
-  CachedDisk disk(shard, store, std::make_shared<MemoryVolumeStore>(image));
+  CachedDisk disk(shard, store, {std::make_shared<MemoryVolumeStore>(image)});
   constexpr uint64_t kRequestSize = 16 * kKiB;
   std::vector<Version> versions(kGeometry.size / kRequestSize, kImageVersion);
   std::mt19937_64 random(seed);

@@ -1,14 +1,14 @@
 #pragma once
 
 #include "host/cache/overlay_cache.h"
-#include "host/cache/read/base_image.h"
+#include "host/cache/read/layer_chain.h"
 
 namespace handoff::cache {
 
 // Applies cache updates on the destination of a handoff.
 class UpdateReceiver {
  public:
-  UpdateReceiver(CacheShard& shard, replication::VolumeStore& store, OverlayCache& overlay, BaseImage& base)
+  UpdateReceiver(CacheShard& shard, replication::VolumeStore& store, OverlayCache& overlay, LayerChain& base)
       : shard_(shard), store_(store), overlay_(overlay), base_(base) {}
 
   // See CachedDisk. Precondition: the disk has accepted no write.
@@ -25,7 +25,7 @@ class UpdateReceiver {
   CacheShard& shard_;
   replication::VolumeStore& store_;
   OverlayCache& overlay_;
-  BaseImage& base_;
+  LayerChain& base_;
   // The `to` of the previous delta; empty before the first one.
   std::vector<wire::Position> positions_;
 };

@@ -52,7 +52,7 @@ void copy_selection(const ExtentMap& selected, wire::ExtentList& list, BufferLis
 
 }  // namespace
 
-UpdateSender::UpdateSender(replication::VolumeStore& store, OverlayCache& overlay, BaseImage& base,
+UpdateSender::UpdateSender(replication::VolumeStore& store, OverlayCache& overlay, LayerChain& base,
                            Writeback& writeback, const RecentWrites& recent_writes, uint16_t attempt)
     : store_(store),
       overlay_(overlay),
@@ -165,7 +165,7 @@ void UpdateSender::add_data(uint64_t max_warm_bytes, OutgoingUpdate& outgoing) {
   copy_selection(selection.overlay, *outgoing.update.mutable_overlay_data(), outgoing.payload,
                  std::bind_front(&BlockTable::read_range, &overlay_.get_table()));
   copy_selection(selection.base, *outgoing.update.mutable_base_data(), outgoing.payload,
-                 std::bind_front(&BaseImage::read_cached, &base_));
+                 std::bind_front(&LayerChain::read_cached, &base_));
 }
 
 void UpdateSender::select_base_blocks(Selection& selection) {

@@ -4,7 +4,7 @@
 
 #include "host/cache/handoff/handoff_types.h"
 #include "host/cache/handoff/recent_writes.h"
-#include "host/cache/read/base_image.h"
+#include "host/cache/read/layer_chain.h"
 #include "host/cache/write/writeback.h"
 
 namespace handoff::cache {
@@ -13,7 +13,7 @@ namespace handoff::cache {
 class UpdateSender {
  public:
   // `attempt` is nonzero and differs from that of the disk's recent attempts.
-  UpdateSender(replication::VolumeStore& store, OverlayCache& overlay, BaseImage& base, Writeback& writeback,
+  UpdateSender(replication::VolumeStore& store, OverlayCache& overlay, LayerChain& base, Writeback& writeback,
                const RecentWrites& recent_writes, uint16_t attempt);
   ~UpdateSender();
   UpdateSender(const UpdateSender&) = delete;
@@ -45,7 +45,7 @@ class UpdateSender {
 
   replication::VolumeStore& store_;
   OverlayCache& overlay_;
-  BaseImage& base_;
+  LayerChain& base_;
   Writeback& writeback_;
   const RecentWrites& recent_writes_;
   uint16_t attempt_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "base/common/result.h"
+#include "base/io/sync.h"
 #include "host/cache/memory/range_map.h"
 #include "protocol/limits.h"
 
@@ -34,5 +36,24 @@ class AllocationScan {
  private:
   ExtentMap extents_;
 };
+
+// Replaces the kinds of `parts` in `status` with those in `layer`, which may read ahead up to scan_end.
+// Returns the offset before which every part has been replaced.
+template <typename Layer>
+Task<Result<uint64_t>> resolve_allocation(Layer& layer, const RangeList& parts, uint64_t scan_end,
+                                          size_t max_entry_count, ExtentMap& status) {
+  if (parts.empty()) {
+    co_return kMaxDiskSize;
+  }
+  CO_ASSIGN_OR_RETURN(const auto extents, co_await layer.read_allocation(
+                                              make_range(parts.front().offset, scan_end), max_entry_count));
+  for (const ByteRange part : parts) {
+    for (const Extent& extent : find_overlapping_extents(extents, part)) {
+      status.assign_range(intersect_ranges(extent.range, part), extent.kind);
+    }
+  }
+  const uint64_t end = extents.back().range.end();
+  co_return end < parts.back().end() ? end : kMaxDiskSize;
+}
 
 }  // namespace handoff::cache

@@ -22,6 +22,7 @@ class BlockTable {
 
   // Applies to the blocks that are created from now on.
   void set_owner(BlockOwner owner) { owner_ = owner; }
+  BlockOwner get_owner() const { return owner_; }
   // Preconditions: the table is empty; `entries` have ascending offsets, and include clean_blocks.
   void add_recovered_blocks(std::span<const IndexEntry> entries, BlockList& clean_blocks);
 

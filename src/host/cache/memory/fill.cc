@@ -20,4 +20,12 @@ Task<FillResult> read_from_storage(replication::VolumeStore& store, ByteRange ra
   co_return std::move(contents);
 }
 
+Task<FillResult> wait_for_fill(PendingRead read, replication::VolumeStore& store) {
+  FillResult contents = co_await read.result.wait();
+  if (!contents && contents.error().code == ErrorCode::kCorruption) {
+    co_return co_await read_from_storage(store, read.range);
+  }
+  co_return std::move(contents);
+}
+
 }  // namespace handoff::cache

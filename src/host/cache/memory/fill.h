@@ -22,6 +22,10 @@ using PendingReads = std::vector<PendingRead>;
 // Like VolumeStore::read, and fails unless the result describes exactly `range`.
 Task<FillResult> read_from_storage(replication::VolumeStore& store, ByteRange range);
 
+// Returns contents that include read.range. A fill can be larger, and must not fail the read because of
+// another sector, so a corrupt one is repeated on `store` for that range.
+Task<FillResult> wait_for_fill(PendingRead read, replication::VolumeStore& store);
+
 // Covers `missing` with fills. join_fill(needed, fill_range) returns the PendingRead of a non-empty prefix of
 // `needed`, from a fill in flight or from a new fill of a prefix of fill_range.
 template <typename JoinFunction>

@@ -1,5 +1,7 @@
 #include "host/cache/read/base_layer.h"
 
+#include "base/common/log.h"
+
 namespace handoff::cache {
 
 // Unregisters a fill and notifies its waiters on destruction, which includes the cancellation of its task.
@@ -24,7 +26,7 @@ struct BaseLayer::FillCompletion {
 
 // In a full cache, the blocks that were read once get only one disk's share. The history must cover all that
 // the layer may hold, or the second clone's reads of a larger image would look like a scan too.
-BaseLayer::BaseLayer(size_t capacity_block_count) {
+BaseLayer::BaseLayer(size_t capacity_block_count) : map_budget_{kMapEntriesPerBlock * capacity_block_count} {
   for (Stripe& stripe : stripes_) {
     stripe.table.set_min_history_size(capacity_block_count / kStripeCount);
   }
@@ -32,8 +34,8 @@ BaseLayer::BaseLayer(size_t capacity_block_count) {
 
 void BaseLayer::add_image_addresses(const std::map<VolumeId, uint64_t>& addresses) {
   for (const auto& [volume_id, address] : addresses) {
-    addresses_by_volume_id_.emplace(volume_id, address);
-    next_address_ = std::max(next_address_, address + kMaxDiskSize);
+    addresses_by_volume_id_.emplace(volume_id, AddressUse{address});
+    used_addresses_.insert(address);
   }
 }
 
@@ -43,13 +45,63 @@ void BaseLayer::add_recovered_blocks(size_t stripe_index, std::span<const BlockT
   update_block_count(stripes_[stripe_index]);
 }
 
-BaseLayer::Image BaseLayer::attach_image(std::shared_ptr<replication::VolumeStore> store) {
-  ++attachment_count_;
+std::vector<BaseLayer::Image> BaseLayer::attach_images(const VolumeChain& volumes) {
+  attachment_count_ += volumes.empty() ? 0 : 1;
   const std::lock_guard lock(addresses_mutex_);
-  const auto [entry, is_new] =
-      addresses_by_volume_id_.emplace(store->get_geometry().volume_id, next_address_);
-  next_address_ += is_new ? kMaxDiskSize : 0;
-  return {std::move(store), entry->second};
+  if (used_addresses_.size() >= address_sweep_count_) {
+    free_unused_addresses();
+  }
+  std::vector<Image> images;
+  images.reserve(volumes.size());
+  for (const auto& volume : volumes) {
+    const auto [entry, is_new] = addresses_by_volume_id_.try_emplace(volume->get_geometry().volume_id);
+    if (is_new) {
+      entry->second.address = allocate_address();
+    }
+    ++entry->second.attachment_count;
+    images.push_back({volume, entry->second.address});
+  }
+  return images;
+}
+
+void BaseLayer::detach_images(std::span<const Image> images) {
+  attachment_count_ -= images.empty() ? 0 : 1;
+  const std::lock_guard lock(addresses_mutex_);
+  for (const Image& image : images) {
+    --addresses_by_volume_id_.at(image.store->get_geometry().volume_id).attachment_count;
+  }
+}
+
+size_t BaseLayer::count_addresses() {
+  const std::lock_guard lock(addresses_mutex_);
+  return used_addresses_.size();
+}
+
+uint64_t BaseLayer::allocate_address() {
+  while (!used_addresses_.insert(next_address_).second) {
+    next_address_ += kMaxDiskSize;
+  }
+  HANDOFF_CHECK(next_address_ < UINT64_MAX - kMaxDiskSize,
+                "the base layer has no free address: image_count={}", used_addresses_.size());
+  return next_address_;
+}
+
+// There are only 2^20 addresses, and each snapshot of a disk needs one.
+void BaseLayer::free_unused_addresses() {
+  constexpr size_t kMinSweepCount = 1024;
+  std::erase_if(addresses_by_volume_id_, [this](const auto& entry) {
+    const auto& [address, attachment_count] = entry.second;
+    return attachment_count == 0 && !has_blocks(address) && used_addresses_.erase(address) > 0;
+  });
+  next_address_ = 0;
+  address_sweep_count_ = std::max(kMinSweepCount, 2 * used_addresses_.size());
+}
+
+bool BaseLayer::has_blocks(uint64_t address) {
+  return std::ranges::any_of(stripes_, [address](Stripe& stripe) {
+    const std::lock_guard lock(stripe.mutex);
+    return stripe.table.limit_range({address, kMaxDiskSize}, 0).length < kMaxDiskSize;
+  });
 }
 
 RangeList BaseLayer::read_chunk(Stripe& stripe, const Image& image, ByteRange range, ReadTarget target) {
@@ -74,33 +126,51 @@ void BaseLayer::read_cached(const Image& image, ByteRange range, const ReadTarge
   }
 }
 
-void BaseLayer::start_read(CacheShard& shard, TaskScope& scope, const Image& image, ByteRange range,
+void BaseLayer::start_read(CacheShard& shard, TaskScope& scope, const Image& image, const RangeList& ranges,
                            const ReadTarget& target, PendingReads& pending) {
-  const uint64_t image_size = image.store->get_geometry().size;
-  while (range.length > 0) {
-    const ByteRange chunk = take_aligned_prefix(range, kChunkSize);
-    Stripe& stripe = get_stripe(image.address + chunk.offset);
-    const std::lock_guard lock(stripe.mutex);
-    const RangeList missing = read_chunk(stripe, image, chunk, target);
-    join_fills(missing, image_size, pending, [&](ByteRange needed, ByteRange fill_range) {
-      auto fill = std::ranges::find_if(stripe.fills, [&](const Fill& candidate) {
-        return candidate.image_address == image.address && contains_offset(candidate.range, needed.offset);
-      });
-      if (fill == stripe.fills.end()) {
-        for (const Fill& other : stripe.fills) {
-          if (other.image_address == image.address && other.range.offset > needed.offset) {
-            fill_range = intersect_ranges(fill_range, {0, other.range.offset});
-          }
-        }
-        fill = stripe.fills.insert(fill, Fill{image.address, fill_range});
-        auto completion = std::make_unique<FillCompletion>(stripe, fill);
-        scope.spawn(run_fill(shard, image, target.accounting, std::move(completion)));
+  RangeList chunk_parts;
+  for (ByteRange range : ranges) {
+    while (range.length > 0) {
+      const ByteRange part = take_aligned_prefix(range, kChunkSize);
+      if (!chunk_parts.empty() && chunk_parts.front().offset / kChunkSize != part.offset / kChunkSize) {
+        start_chunk_read(shard, scope, image, chunk_parts, target, pending);
+        chunk_parts.clear();
       }
-      PendingRead read{intersect_ranges(needed, fill->range)};
-      fill->waiters.emplace_back(&shard.get_runtime(), read.result);
-      return read;
-    });
+      chunk_parts.push_back(part);
+    }
   }
+  if (!chunk_parts.empty()) {
+    start_chunk_read(shard, scope, image, chunk_parts, target, pending);
+  }
+}
+
+void BaseLayer::start_chunk_read(CacheShard& shard, TaskScope& scope, const Image& image,
+                                 const RangeList& ranges, const ReadTarget& target, PendingReads& pending) {
+  const uint64_t image_size = image.store->get_geometry().size;
+  Stripe& stripe = get_stripe(image.address + ranges.front().offset);
+  const std::lock_guard lock(stripe.mutex);
+  RangeList missing;
+  for (const ByteRange range : ranges) {
+    std::ranges::copy(read_chunk(stripe, image, range, target), std::back_inserter(missing));
+  }
+  join_fills(missing, image_size, pending, [&](ByteRange needed, ByteRange fill_range) {
+    auto fill = std::ranges::find_if(stripe.fills, [&](const Fill& candidate) {
+      return candidate.image_address == image.address && contains_offset(candidate.range, needed.offset);
+    });
+    if (fill == stripe.fills.end()) {
+      for (const Fill& other : stripe.fills) {
+        if (other.image_address == image.address && other.range.offset > needed.offset) {
+          fill_range = intersect_ranges(fill_range, {0, other.range.offset});
+        }
+      }
+      fill = stripe.fills.insert(fill, Fill{image.address, fill_range});
+      auto completion = std::make_unique<FillCompletion>(stripe, fill);
+      scope.spawn(run_fill(shard, image, target.accounting, std::move(completion)));
+    }
+    PendingRead read{intersect_ranges(needed, fill->range)};
+    fill->waiters.emplace_back(&shard.get_runtime(), read.result);
+    return read;
+  });
 }
 
 Task<> BaseLayer::run_fill(CacheShard& shard, Image image, ReadAccounting accounting,

@@ -5,6 +5,7 @@
 #include <list>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "host/cache/cache_shard.h"
 #include "host/cache/memory/block_table.h"
@@ -12,8 +13,9 @@
 
 namespace handoff::cache {
 
-// The cached blocks of all base images on a host. Thread-safe: the images share one address space, whose
-// chunks are distributed over independently locked stripes, so a hit never waits for another event loop.
+// The cached blocks of all sealed volumes on a host, which are all "images" here. Thread-safe: the images
+// share one address space, whose chunks are distributed over independently locked stripes, so a hit never
+// waits for another event loop.
 class BaseLayer {
  public:
   struct Image {
@@ -29,20 +31,24 @@ class BaseLayer {
 
   explicit BaseLayer(size_t capacity_block_count);
 
-  // Both are for the recovery of the region, which precedes attach_image.
+  // Both are for the recovery of the region, which precedes attach_images.
   void add_image_addresses(const std::map<VolumeId, uint64_t>& addresses);
   void add_recovered_blocks(size_t stripe_index, std::span<const BlockTable::IndexEntry> entries,
                             BlockList& blocks);
 
-  // Each disk on a base image attaches it, which raises the layer's weight in eviction.
-  Image attach_image(std::shared_ptr<replication::VolumeStore> store);
-  void detach_image() { --attachment_count_; }
+  // Each disk attaches its chain. One that is not empty raises the layer's weight in eviction.
+  std::vector<Image> attach_images(const VolumeChain& volumes);
+  // Precondition: the caller has no fill of these images in flight.
+  void detach_images(std::span<const Image> images);
+  // Of the images that are attached, or have had blocks recently.
+  size_t count_addresses();
+  LayerMapBudget& get_map_budget() { return map_budget_; }
 
   // Copies the cached parts of `range` to `target`, and appends the others to `missing`.
   void read_cached(const Image& image, ByteRange range, const ReadTarget& target, RangeList& missing);
-  // Copies the cached parts of `range` to `target`, and joins or starts fills for the others.
+  // Copies the cached parts of `ranges`, which ascend, to `target`, and joins or starts fills for the others.
   // A fill fails with kCancelled if the `scope` that runs it is destroyed.
-  void start_read(CacheShard& shard, TaskScope& scope, const Image& image, ByteRange range,
+  void start_read(CacheShard& shard, TaskScope& scope, const Image& image, const RangeList& ranges,
                   const ReadTarget& target, PendingReads& pending);
   // See BlockTable::fill_range.
   void fill_range(const Image& image, ByteRange range, const std::byte* data, ReadAccounting accounting,
@@ -77,7 +83,20 @@ class BaseLayer {
     std::atomic<size_t> surplus_count = 0;
   };
 
+  struct AddressUse {
+    uint64_t address = 0;
+    size_t attachment_count = 0;
+  };
+
   struct FillCompletion;
+
+  // These three require addresses_mutex_.
+  uint64_t allocate_address();
+  void free_unused_addresses();
+  bool has_blocks(uint64_t address);
+  // Precondition: `ranges` are in one chunk.
+  void start_chunk_read(CacheShard& shard, TaskScope& scope, const Image& image, const RangeList& ranges,
+                        const ReadTarget& target, PendingReads& pending);
 
   Stripe& get_stripe(uint64_t address) { return stripes_[get_stripe_index(address)]; }
   Stripe& select_victim_stripe();
@@ -87,13 +106,21 @@ class BaseLayer {
   static RangeList read_chunk(Stripe& stripe, const Image& image, ByteRange range, ReadTarget target);
   void update_block_count(Stripe& stripe);
 
+  // An entry takes about 20 bytes, so the maps add at most 8% to the cache's memory.
+  static constexpr size_t kMapEntriesPerBlock = 16;
+
+  LayerMapBudget map_budget_;
   std::array<Stripe, kStripeCount> stripes_;
   std::atomic<size_t> block_count_ = 0;
   std::atomic<size_t> surplus_count_ = 0;
   std::atomic<size_t> attachment_count_ = 0;
   std::mutex addresses_mutex_;
-  std::map<VolumeId, uint64_t> addresses_by_volume_id_;
+  std::map<VolumeId, AddressUse> addresses_by_volume_id_;
+  std::set<uint64_t> used_addresses_;
+  // No lower address is free.
   uint64_t next_address_ = 0;
+  // free_unused_addresses runs when this many are in use.
+  size_t address_sweep_count_ = 0;
 };
 
 }  // namespace handoff::cache

@@ -16,25 +16,6 @@ bool has_data_boundary(std::span<const Extent> extents) {
   return data_count > 0 && data_count < std::ssize(extents);
 }
 
-// Replaces the kinds of `parts` in `status` with those in `layer`, which may read ahead up to scan_end.
-// Returns the offset before which every part has been replaced.
-template <typename Layer>
-Task<Result<uint64_t>> resolve_allocation(Layer& layer, const RangeList& parts, uint64_t scan_end,
-                                          size_t max_entry_count, ExtentMap& status) {
-  if (parts.empty()) {
-    co_return kMaxDiskSize;
-  }
-  CO_ASSIGN_OR_RETURN(const auto extents, co_await layer.read_allocation(
-                                              make_range(parts.front().offset, scan_end), max_entry_count));
-  for (const ByteRange part : parts) {
-    for (const Extent& extent : find_overlapping_extents(extents, part)) {
-      status.assign_range(intersect_ranges(extent.range, part), extent.kind);
-    }
-  }
-  const uint64_t end = extents.back().range.end();
-  co_return end < parts.back().end() ? end : kMaxDiskSize;
-}
-
 // Returns the bytes of `read` without a copy, if its fill succeeds and has no hole.
 Task<std::optional<Buffer>> share_fill_data(const PendingRead& read) {
   const FillResult contents = co_await read.result.wait();
@@ -49,19 +30,10 @@ Task<std::optional<Buffer>> share_fill_data(const PendingRead& read) {
   co_return contents->data.slice(read.range.offset - fill_range.offset, read.range.length);
 }
 
-// A fill can be larger than `read`, and must not fail it because of another sector.
-Task<FillResult> wait_for_fill(PendingRead read, replication::VolumeStore& store) {
-  FillResult contents = co_await read.result.wait();
-  if (!contents && contents.error().code == ErrorCode::kCorruption) {
-    co_return co_await read_from_storage(store, read.range);
-  }
-  co_return std::move(contents);
-}
-
 }  // namespace
 
 DiskReader::DiskReader(CacheShard& shard, replication::VolumeStore& store, OverlayCache& overlay,
-                       BaseImage& base)
+                       LayerChain& base)
     : counters_(shard.get_counters()),
       store_(store),
       overlay_(overlay),
@@ -87,16 +59,16 @@ Task<Result<BufferList>> DiskReader::read(ByteRange range) {
   Misses misses = start_read(range, target);
   ++(misses.is_empty() ? counters_.read_hit_count : counters_.read_miss_count);
   while (!misses.is_empty()) {
-    const uint64_t generation = overlay_.get_generation();
+    const uint64_t generation = get_generation();
     if (misses.overlay.size() == 1 && misses.overlay.front().range == range) {
       std::optional<Buffer> data = co_await share_fill_data(misses.overlay.front());
-      if (data && overlay_.get_generation() == generation) {
+      if (data && get_generation() == generation) {
         buffers.front() = std::move(*data);
         break;
       }
     }
     Result<> result = co_await finish_read(std::exchange(misses, {}), target);
-    if (overlay_.get_generation() == generation) {
+    if (get_generation() == generation) {
       CO_RETURN_IF_ERROR(std::move(result));
     } else {
       misses = start_read(range, target);
@@ -112,7 +84,7 @@ DiskReader::Misses DiskReader::start_read(ByteRange range, const ReadTarget& tar
   return misses;
 }
 
-void DiskReader::read_holes(const OverlayGaps& gaps, const ReadTarget& target, PendingReads& base_reads) {
+void DiskReader::read_holes(const OverlayGaps& gaps, const ReadTarget& target, ChainReads& base_reads) {
   for (const ByteRange range : gaps.zero) {
     target.store_range(range, nullptr);
   }
@@ -139,18 +111,7 @@ Task<Result<>> DiskReader::finish_read(Misses misses, ReadTarget target) {
                   });
     read_holes(gaps, target, misses.base);
   }
-  for (size_t index = 0; index < misses.base.size(); ++index) {
-    const PendingRead read = misses.base[index];
-    const FillResult contents = co_await wait_for_fill(read, base_.get_store());
-    if (!contents && contents.error().code == ErrorCode::kCancelled) {
-      base_.start_read(read.range, target, misses.base);
-      continue;
-    }
-    CO_RETURN_IF_ERROR(contents);
-    visit_extents(contents->extents, contents->data.data(), read.range,
-                  [&](Extent extent, const std::byte* data) { target.store_range(extent.range, data); });
-  }
-  co_return {};
+  co_return co_await base_.finish_read(std::move(misses.base), target);
 }
 
 Task<> DiskReader::prefetch_range(ByteRange range) {
@@ -165,9 +126,9 @@ Task<> DiskReader::prefetch_range(ByteRange range) {
 Task<Result<std::vector<Extent>>> DiskReader::get_block_status(ByteRange range, StatusScope scope) {
   size_t max_entry_count = scope == StatusScope::kFirstExtent ? kMinStatusEntryCount : kMaxStatusEntryCount;
   while (true) {
-    const uint64_t generation = overlay_.get_generation();
+    const uint64_t generation = get_generation();
     auto extents = co_await read_block_status(range, max_entry_count);
-    if (overlay_.get_generation() != generation) {
+    if (get_generation() != generation) {
       continue;
     }
     if (!extents || max_entry_count >= kMaxStatusEntryCount || extents->back().range.end() == range.end() ||

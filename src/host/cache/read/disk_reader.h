@@ -2,15 +2,15 @@
 
 #include "base/io/block_device.h"
 #include "host/cache/overlay_cache.h"
-#include "host/cache/read/base_image.h"
+#include "host/cache/read/layer_chain.h"
 #include "host/cache/read/readahead.h"
 
 namespace handoff::cache {
 
-// The read path of one disk: the overlay, then the base image for what the overlay leaves unallocated.
+// The read path of one disk: the overlay, then the chain for what the overlay leaves unallocated.
 class DiskReader {
  public:
-  DiskReader(CacheShard& shard, replication::VolumeStore& store, OverlayCache& overlay, BaseImage& base);
+  DiskReader(CacheShard& shard, replication::VolumeStore& store, OverlayCache& overlay, LayerChain& base);
 
   // See BlockDevice.
   Task<Result<BufferList>> read(ByteRange range);
@@ -20,13 +20,15 @@ class DiskReader {
   // What a read still waits for after it has copied everything that is cached.
   struct Misses {
     PendingReads overlay;
-    PendingReads base;
+    ChainReads base;
 
-    bool is_empty() const { return overlay.empty() && base.empty(); }
+    bool is_empty() const { return overlay.empty() && base.is_empty(); }
   };
 
+  // A read that spans a change is repeated.
+  uint64_t get_generation() const { return overlay_.get_generation() + base_.get_generation(); }
   Misses start_read(ByteRange range, const ReadTarget& target);
-  void read_holes(const OverlayGaps& gaps, const ReadTarget& target, PendingReads& base_reads);
+  void read_holes(const OverlayGaps& gaps, const ReadTarget& target, ChainReads& base_reads);
   Task<Result<>> finish_read(Misses misses, ReadTarget target);
   Task<> prefetch_range(ByteRange range);
   Task<Result<std::vector<Extent>>> read_block_status(ByteRange range, size_t max_entry_count);
@@ -34,7 +36,7 @@ class DiskReader {
   ShardCounters& counters_;
   replication::VolumeStore& store_;
   OverlayCache& overlay_;
-  BaseImage& base_;
+  LayerChain& base_;
   Readahead readahead_;
   size_t prefetch_count_ = 0;
   TaskScope scope_;

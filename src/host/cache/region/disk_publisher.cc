@@ -21,6 +21,12 @@ uint64_t DiskPublisher::reset_record(const replication::VolumeGeometry& geometry
   return owner_id;
 }
 
+void DiskPublisher::adopt_blocks(uint64_t owner_id) {
+  DiskIdentity identity = record_.identity.load().value();
+  identity.owner_id = owner_id;
+  record_.identity.store(identity);
+}
+
 void DiskPublisher::publish_count(int change, uint64_t excluded_key) {
   const uint64_t count = DescriptorCount::decode(record_.descriptor_count).count + change;
   store_word(record_.descriptor_count, DescriptorCount{count, excluded_key}.encode());

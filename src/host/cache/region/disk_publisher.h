@@ -15,6 +15,9 @@ class DiskPublisher {
 
   // Starts an empty record, which frees the disk's blocks for a recovery, and returns its owner_id.
   uint64_t reset_record(const replication::VolumeGeometry& geometry);
+  // Makes the blocks of owner_id those of this disk. Preconditions: this disk has no block, those are clean,
+  // and no other record that a recovery would read has that ID.
+  void adopt_blocks(uint64_t owner_id);
 
   // Copies `data` to `range`, which is inside `block`, and makes those sectors valid and uncommitted.
   void write_sectors(Block& block, ByteRange range, const std::byte* data);
