@@ -37,6 +37,7 @@ MODEL_BOUNDS = {
                  "HAS_SECOND_RECORD=0 RESTARTING_SERVER=1 IS_VIRTUAL=1"],
     "reacquisition": ["IS_HANDOFF=0", "IS_HANDOFF=1"],
     "restart": ["WRITE_COUNT=3 CRASH_COUNT=2"],
+    "seal": ["WRITE_COUNT=3 MAX_EPOCH=3"],
     "lease": ["LEASE_DURATION=6", "LEASE_DURATION=2 IS_VIRTUAL=1"],
     "lease_quorum": ["LEASE_DURATION=2"],
     "lease_guest": [""],
