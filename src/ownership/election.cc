@@ -231,7 +231,8 @@ Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::
         }
         co_await sleep_until(lease_end_time);
         CO_RETURN_IF_ERROR(check_request ? check_request() : Result<>());
-        co_return Election{fence.epoch, std::move(*recovery.tail), !is_detached(recovery.poll)};
+        co_return Election{fence.epoch, std::move(*recovery.tail),
+                           !is_detached(recovery.poll) && is_guard_enabled("takeover_mark")};
       }
       failure = Failure(recovery.tail.error());
       observed_epoch = fence.epoch;
