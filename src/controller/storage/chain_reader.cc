@@ -314,4 +314,25 @@ ChunkSource read_changes(replication::StoragePool& pool, Semaphore& read_slots, 
                          std::make_shared<ChainReader>(pool, read_slots, disk, ranges, changed_volume_count));
 }
 
+ChunkSource read_allocation_as_zeros(replication::StoragePool& pool, const wire::VolumeLayout& volume,
+                                     uint64_t end) {
+  return [cursor = std::make_shared<VolumeCursor>(pool, volume),
+          remaining = ByteRange{0, end}]() mutable -> Task<Result<std::optional<v1::DataChunk>>> {
+    while (remaining.length > 0) {
+      if (!cursor->seek_to(remaining.offset)) {
+        CO_RETURN_IF_ERROR(co_await cursor->load_extents(remaining));
+      }
+      const ByteRange range = intersect_ranges(remaining, cursor->get_extent().range);
+      remaining = make_range(range.end(), remaining.end());
+      if (cursor->get_extent().kind != ExtentKind::kUnallocated) {
+        v1::DataChunk chunk;
+        chunk.set_offset(range.offset);
+        chunk.set_zero_length(range.length);
+        co_return std::move(chunk);
+      }
+    }
+    co_return std::nullopt;
+  };
+}
+
 }  // namespace handoff::controller

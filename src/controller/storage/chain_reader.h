@@ -37,4 +37,8 @@ ChunkSource read_ranges(replication::StoragePool& pool, Semaphore& read_slots, c
 ChunkSource read_changes(replication::StoragePool& pool, Semaphore& read_slots, const wire::DiskLayout& disk,
                          size_t changed_volume_count);
 
+// Returns a zero extent for each data or zero extent of `volume` below `end`. It reads no data.
+ChunkSource read_allocation_as_zeros(replication::StoragePool& pool, const wire::VolumeLayout& volume,
+                                     uint64_t end);
+
 }  // namespace handoff::controller

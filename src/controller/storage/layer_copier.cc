@@ -4,6 +4,7 @@
 #include "controller/state/layer_chain.h"
 #include "controller/state/layouts.h"
 #include "controller/storage/volume_export.h"
+#include "controller/storage/volume_usage.h"
 
 namespace handoff::controller {
 
@@ -32,6 +33,52 @@ void LayerCopier::replace_layer_volume(Layer& child, const stored::Volume& volum
   record->clear_writer_log_id();
 }
 
+// A merge may take half of a server's free space. The parent's servers stand in for those of new logs.
+Task<Result<>> LayerCopier::check_merge_fits(const Layer& child, const Layer& parent, bool is_in_place) {
+  const auto child_log_ids = decode_ids<LogId>(child.record.volume().log_ids());
+  const auto parent_log_ids = decode_ids<LogId>(parent.record.volume().log_ids());
+  std::vector<LogId> copied_log_ids = child_log_ids;
+  if (!is_in_place) {
+    std::ranges::copy(parent_log_ids, std::back_inserter(copied_log_ids));
+  }
+  co_await refresh_used_bytes(context_, copied_log_ids);
+  std::map<ServerId, uint64_t> added_bytes;
+  for (size_t index = 0; index < copied_log_ids.size(); ++index) {
+    for (const ServerId server_id :
+         inventory_.logs.at(parent_log_ids[index % parent_log_ids.size()]).indexed_server_ids) {
+      added_bytes[server_id] += sum_used_bytes(inventory_, {copied_log_ids[index]});
+    }
+  }
+  for (const auto& [server_id, byte_count] : added_bytes) {
+    const StorageServer& server = inventory_.servers.at(server_id);
+    if (const wire::StorageStatus& status = server.record.status();
+        server.is_up() && byte_count > 0 &&
+        (status.is_full() || server.get_live_bytes() + 2 * byte_count > status.capacity_bytes())) {
+      co_return make_error(ErrorCode::kNoSpace,
+                           "storage server {} lacks the space for a merge: added_bytes={}", server.get_name(),
+                           byte_count);
+    }
+  }
+  co_return {};
+}
+
+// That frees as much as the merge would, and a full server accepts it. No reader sees a difference, so the
+// parent keeps its volume ID.
+Task<Result<>> LayerCopier::discard_hidden_data(const wire::VolumeLayout& child, Layer& parent) {
+  if (discarded_volume_ids_.contains(VolumeId(child.volume_id()))) {
+    co_return {};
+  }
+  const uint64_t size = parent.record.volume().size();
+  CO_ASSIGN_OR_RETURN(const stored::Volume volume,
+                      co_await writer_.append_to_layer(
+                          parent, size, read_allocation_as_zeros(context_.storage_pool, child, size)));
+  discarded_volume_ids_.emplace(child.volume_id());
+  const auto record = inventory_.edit_record(parent);
+  *record->mutable_volume()->mutable_sealed_positions() = volume.sealed_positions();
+  record->clear_writer_log_id();
+  co_return {};
+}
+
 Task<Result<>> LayerCopier::merge_with_parent(Layer& child) {
   const LayerId parent_id{child.record.parent_layer_id()};
   Layer& parent = inventory_.layers.at(parent_id);
@@ -42,7 +89,13 @@ Task<Result<>> LayerCopier::merge_with_parent(Layer& child) {
   layout_updates.spawn(update_chain_layout(context_, logs_, source));
   const uint64_t size = source.overlay().size();
   // The usual case copies only the child. After a resize, the parent may lack logs for it.
-  if (source.overlay().logs_size() == parent.record.volume().log_ids_size()) {
+  const bool is_in_place = source.overlay().logs_size() == parent.record.volume().log_ids_size();
+  if (const Result<> space = co_await check_merge_fits(child, parent, is_in_place); !space) {
+    CO_RETURN_IF_ERROR(co_await discard_hidden_data(source.overlay(), parent));
+    co_return space;
+  }
+  discarded_volume_ids_.erase(VolumeId(source.overlay().volume_id()));
+  if (is_in_place) {
     CO_ASSIGN_OR_RETURN(const stored::Volume volume,
                         co_await writer_.append_to_layer(
                             parent, size, read_changes(context_.storage_pool, read_slots_, source, 1)));

@@ -14,9 +14,9 @@ class LayerCopier {
         writer_(writer),
         read_slots_(read_slots) {}
 
-  // Gives `child` the data of its parent that it does not hide, and that layer's parent.
-  // Preconditions: both are sealed, neither is pinned or has a ReplacedChain, and `child` is the parent's
-  // only reference.
+  // Gives `child` the data of its parent that it does not hide, and that layer's parent. If the servers lack
+  // the space for that, it only discards the hidden data, and fails with kNoSpace. Preconditions: both are
+  // sealed, neither is pinned or has a ReplacedChain, and `child` is the parent's only reference.
   Task<Result<>> merge_with_parent(Layer& child);
 
   // Replaces everything below the disk's own layers by one layer. Succeeds at once if there is nothing. Fails
@@ -31,6 +31,8 @@ class LayerCopier {
     ChainParent parent;
   };
 
+  Task<Result<>> check_merge_fits(const Layer& child, const Layer& parent, bool is_in_place);
+  Task<Result<>> discard_hidden_data(const wire::VolumeLayout& child, Layer& parent);
   Result<> check_parent_is_unchanged(const Layer& child, LayerId parent_id) const;
   void replace_layer_volume(Layer& child, const stored::Volume& volume, LayerId replaced_parent_id);
   Result<ChainRoot> find_chain_root(const std::string& disk_name, VolumeId disk_id);
@@ -40,6 +42,8 @@ class LayerCopier {
   LogManager& logs_;
   LayerWriter& writer_;
   Semaphore& read_slots_;
+  // The volume IDs of the children whose parents have none of the data that they hide.
+  std::set<VolumeId> discarded_volume_ids_;
 };
 
 }  // namespace handoff::controller

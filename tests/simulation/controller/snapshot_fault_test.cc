@@ -126,7 +126,7 @@ TEST_F(SnapshotFaultTest, SnapshotIsWholeOrAbsentWheneverAllServersLosePower) {
   expect_empty_pool();
 }
 
-TEST_F(SnapshotFaultTest, SnapshotWaitsForAnOwnerWithoutStorageAndDelaysItsTransfer) {
+TEST_F(SnapshotFaultTest, SnapshotIsPendingWhileItsOwnerLacksStorage) {
   add_disk("d");
   write_contents("d", "ab");
   simulation.get_topology().partition_nodes({&hosts[0].get_node()}, storage.get_nodes());

@@ -245,7 +245,7 @@ TEST_F(SnapshotTest, CyclesOfCreationAndDeletionGrowNeitherDepthNorSpace) {
     simulation.run_for(1s);
     ASSERT_TRUE(wait_for_layer_count(1));
     EXPECT_EQ(read_contents("d"), std::string(6, value));
-    EXPECT_EQ(describe_disk("d").used_bytes(), 6 * kBlockSize);
+    EXPECT_TRUE(wait_until([&] { return describe_disk("d").used_bytes() == 6 * kBlockSize; }));
   }
 }
 
@@ -270,6 +270,38 @@ TEST_F(SnapshotTest, DeletionInAnyOrderKeepsTheOtherSnapshots) {
     call("TransferDisk", fmt::format("name: 'd' destination_host: 'host-{}'", expected.size() % 2));
     EXPECT_EQ(read_contents("d"), ".d.fdezz");
   }
+}
+
+TEST_F(SnapshotTest, FullPoolRefusesASnapshotAndADeletionFreesIt) {
+  for (size_t index = 0; index < storage.get_server_count(); ++index) {
+    storage.get_options(index).capacity_bytes = 64 * kMiB;
+    storage.restart_server(index);
+  }
+  simulation.run_for(5s);
+  const auto fill_disk = [&](const std::string& name, uint64_t size, char value) -> Result<> {
+    for (uint64_t offset = 0; offset < size; offset += kMiB) {
+      RETURN_IF_ERROR(write_disk(describe_disk(name).owner(), offset, std::string(kMiB, value)));
+      simulation.run_for(200ms);
+    }
+    return {};
+  };
+  const auto is_full = [&] {
+    return !call<v1::ClusterStatus>("GetClusterStatus").full_storage_servers().empty();
+  };
+  add_disk("d");
+  add_disk("other");
+  ASSERT_OK(fill_disk("d", 20 * kMiB, 'a'));
+  create_snapshot("s", "d");
+  ASSERT_OK(fill_disk("d", 20 * kMiB, 'b'));
+  ASSERT_FALSE(fill_disk("other", 64 * kMiB, 'c'));
+  ASSERT_TRUE(wait_until(is_full));
+  EXPECT_TRUE(is_refused("CreateSnapshot", "name: 't' disk: 'd'", kNoSpace, "is full"));
+  delete_snapshot("s");
+  ASSERT_TRUE(wait_until([&] { return describe_disk("d").used_bytes() == 20 * kMiB; }));
+  EXPECT_TRUE(wait_until(std::not_fn(is_full)));
+  remove_disk("other");
+  ASSERT_TRUE(wait_for_layer_count(1));
+  EXPECT_TRUE(export_volume("disk: 'd'") == (Chunks{{0, std::string(20 * kMiB, 'b')}}));
 }
 
 TEST_F(SnapshotTest, SnapshotCannotBeDeletedDuringItsExport) {
