@@ -6,8 +6,8 @@
  */
 #include "checks.pml"
 
-mtype = { source_gate, destination_gate, attach_before_copy, commit_at_gate, libvirt_resumes };
-mtype = { confirmed_migration, abort_at_gate, lost_finish_reply };
+mtype = { source_gate, destination_gate, attach_before_copy, commit_at_gate, query_at_gate };
+mtype = { confirmed_migration, abort_at_gate, lost_finish_reply, paused_migration };
 /* QEMU. inactive: it has sent or loaded the whole guest, and its block nodes are inactive. */
 mtype = { absent, incoming, running, stopped, inactive, killed };
 /* libvirt's job. reply_lost: Finish was sent, and the source treats it as failed. */
@@ -18,6 +18,7 @@ typedef Copy {
   mtype state = absent;
   bit is_gate_closed;
   bit has_cont;  /* A cont command is pending. */
+  bit has_query; /* For a paused domain, libvirt only queries the block devices. */
   bit has_resumed
 };
 
@@ -48,8 +49,11 @@ active proctype run_migration() {
   :: d_step { job == preparing && destination.state == incoming && (is_attached || !GUARD(attach_before_copy)) ->
        job = performing }
   :: d_step { job == performing && destination.state == inactive -> job = finishing; destination.has_cont = true }
-  /* With --suspend, or for a paused domain, libvirt sends no cont. The destination refuses such a job. */
-  :: d_step { job == performing && destination.state == inactive && !GUARD(libvirt_resumes) -> job = confirming }
+  /* With --suspend, or for a paused domain, libvirt sends no cont. */
+  :: d_step { job == performing && destination.state == inactive -> job = finishing; destination.has_query = true }
+  :: d_step { job == finishing && destination.has_query && destination.state == inactive &&
+              (!destination.is_gate_closed || !GUARD(query_at_gate)) ->
+       COVER(paused_migration, outcome == committed); job = confirming }
   :: d_step { job == finishing && destination.state == running -> job = confirming }
   :: d_step { job == finishing -> job = reply_lost; source.has_cont = true }
   :: d_step { job == preparing || job == performing || (job == finishing && destination.state == killed) ->
@@ -61,7 +65,7 @@ active proctype run_migration() {
   :: d_step { outcome == pending && destination.state != absent && !is_attached ->
        is_attached = true; destination.is_gate_closed = GUARD(destination_gate) }
   :: d_step { outcome == pending && is_attached && source.state == inactive && destination.state == inactive &&
-              (destination.has_cont || !GUARD(commit_at_gate)) ->
+              (destination.has_cont || destination.has_query || !GUARD(commit_at_gate)) ->
        outcome = committed }
   :: d_step { outcome == pending -> COVER(abort_at_gate, destination.has_cont); outcome = aborted }
   :: d_step { outcome == committed -> destination.is_gate_closed = false }
