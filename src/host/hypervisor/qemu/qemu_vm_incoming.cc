@@ -4,7 +4,6 @@
 #include "base/io/race.h"
 #include "host/hypervisor/qemu/firmware_check.h"
 #include "host/hypervisor/qemu/qemu_vm.h"
-#include "host/hypervisor/qemu/transfer/postcopy.h"
 #include "host/hypervisor/qemu/write_cache.h"
 
 namespace handoff::qemu {
@@ -15,7 +14,12 @@ Task<Result<>> QemuVm::initialize_incoming() {
   CO_RETURN_IF_ERROR(co_await initialize_process());
   co_await response_probe_.find_network_devices();
   if (config_.external_start) {
-    CO_RETURN_IF_ERROR(co_await disable_postcopy(monitor_));
+    CO_ASSIGN_OR_RETURN(const bool is_postcopy, co_await query_capability(monitor_, "postcopy-ram"));
+    if (is_postcopy) {
+      co_return make_error(
+          ErrorCode::kInvalidArgument,
+          "postcopy is refused, because the source could not resume the guest after a failure");
+    }
   } else if (config_.spec.qemu().uses_libvirt()) {
     // Like libvirt, which makes QEMU reach the gate only when it is about to run the guest.
     const Json late_activation{{"capabilities", {{{"capability", "late-block-activate"}, {"state", true}}}}};

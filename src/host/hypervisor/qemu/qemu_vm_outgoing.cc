@@ -9,7 +9,6 @@
 #include "host/hypervisor/qemu/machine_selection.h"
 #include "host/hypervisor/qemu/qemu_vm.h"
 #include "host/hypervisor/qemu/transfer/directory_listener.h"
-#include "host/hypervisor/qemu/transfer/postcopy.h"
 #include "host/hypervisor/qemu/write_cache.h"
 
 namespace handoff::qemu {
@@ -168,13 +167,6 @@ Task<Result<std::string>> QemuVm::copy_memory_and_state(Future<TimePoint> stop_t
     co_await transfer_->wait_until_active();
     co_await interrupt_blocking_requests(transfer_->get_pause_deadline());
   });
-  if (transfer_->is_external()) {
-    scope.spawn([this]() -> Task<> {
-      TaskScope disabling;
-      disabling.spawn(disable_postcopy_before_start(monitor_, process_->get_pid()));
-      co_await transfer_->wait_for_setup();
-    });
-  }
   if (trace_.read_run_state() == TracedRunState::kRunning) {
     scope.spawn(detect_traced_stop());
   }

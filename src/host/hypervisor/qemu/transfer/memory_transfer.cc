@@ -345,8 +345,6 @@ Task<Result<>> MemoryTransfer::wait_for_external_start(Json parameters) {
     co_return make_error(ErrorCode::kTimeout, "libvirt did not start to copy the memory within {}",
                          format_duration(timeout));
   }
-  // The commands that disable postcopy may still be queued, and must not count as a freeze.
-  std::ignore = co_await monitor_.execute_command("query-status");
   co_return co_await set_external_hold(options_.memory_link->report_external_copy(0));
 }
 

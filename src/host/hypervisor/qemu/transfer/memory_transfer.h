@@ -23,7 +23,6 @@ class MemoryTransfer {
   // Returns when QEMU has stopped the guest, flushed its disks and written its last byte. It then no longer
   // resumes the guest by itself. Fails if QEMU answers no command for freeze_timeout.
   Task<Result<>> copy_memory(Future<TimePoint> stop_time, Duration freeze_timeout);
-  Task<> wait_for_setup() const { co_await set_up_.wait(); }
   // Returns once QEMU has started to log dirty pages.
   Task<bool> wait_until_active() const { return activated_.wait(); }
   // Fails if the guest has run since its stop.
