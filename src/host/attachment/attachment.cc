@@ -263,6 +263,7 @@ Task<Result<>> Attachment::create_vm(wire::VmSpec spec, Factory create) {
                   .refuse_connections = std::bind_front(&nbd::Server::refuse_connections, server),
                   .set_pinned = [this](bool is_pinned) { get_ownership().set_pinned(is_pinned); },
                   .interrupt_writes = [this] { fail_requests(RequestKind::kWrite); },
+                  .suspend_rate_limits = std::bind_front(&AccessControl::suspend_rate_limits, &access_),
                   .export_binding = {environment_.socket_path, attachment_id_}};
   CO_ASSIGN_OR_RETURN(vm_, co_await create(*driver->second, std::move(config)));
   vm_->complete_spec(*vm_spec_);

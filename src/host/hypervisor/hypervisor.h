@@ -89,6 +89,9 @@ struct VmConfig {
   std::optional<ExternalStart> external_start;
   // Like interrupt_requests, for a hypervisor that would report a failed read to the guest. Reads continue.
   std::function<void()> interrupt_writes;
+  // For a command that stops the guest until its queued requests have completed: the disks' rate limits delay
+  // none while the result exists.
+  std::function<std::shared_ptr<const void>()> suspend_rate_limits = [] { return nullptr; };
   // Of `disks`.
   ExportBinding export_binding;
 };

@@ -44,6 +44,7 @@ Task<> QemuVm::restore_gate() {
 
 Task<Result<>> QemuVm::close_gate() {
   CO_RETURN_IF_ERROR(co_await listen_on_gate());
+  const auto limit_suspension = config_.suspend_rate_limits();
   co_return co_await run_with_timeout(gate_->close(monitor_), kGateTimeout, "a command to QEMU");
 }
 
