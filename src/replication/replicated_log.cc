@@ -211,14 +211,15 @@ Task<Result<>> ReplicatedLog::check_free_space() {
     co_return replicas_.get_status();
   }
   for (size_t index = 0; index < replicas_.get_replicas().size(); ++index) {
-    if (!replicas_.get_replicas()[index]->shard->is_full()) {
+    if (!replicas_.get_replicas()[index]->shard->refuses_data(replicas_.get_log_id())) {
       continue;
     }
     const auto replica = replicas_.get_replicas()[index];
     co_await replica->shard->wait_for_health_check();
-    if (replica->shard->is_full() && replica->shard->is_responsive()) {
-      co_return make_error(ErrorCode::kNoSpace, "storage server {} is full: log_id={}",
-                           replica->server.name(), replicas_.get_log_id());
+    if (replica->shard->refuses_data(replicas_.get_log_id()) && replica->shard->is_responsive()) {
+      co_return make_error(
+          ErrorCode::kNoSpace, "storage server {} is full{}: log_id={}", replica->server.name(),
+          replica->shard->is_full() ? "" : " for the disks that grow fastest", replicas_.get_log_id());
     }
   }
   co_return replicas_.get_status();
@@ -259,8 +260,8 @@ uint64_t ReplicatedLog::get_record_size(Channel channel) const {
   for (const auto& replica : replicas_.get_replicas()) {
     if (ShardClient& shard = *replica->shard; shard.is_responsive()) {
       size = std::min(size, shard.get_flow_control().get_limiting_window(channel).get_transfer_size());
-      // Urgent commits wait for the bulk record that the device is writing.
-      if (channel == kBulkChannel) {
+      // Other logs' commits wait for the record that the device is writing.
+      if (channel != kUrgentChannel) {
         size = std::min(size, std::max(shard.get_bulk_record_size(), flow::kMinTransferSize));
       }
     }

@@ -52,7 +52,8 @@ class VolumeStore {
   // prefix.
   virtual Task<Result<std::vector<Extent>>> read_allocation(ByteRange range) = 0;
 
-  // Fails with kNoSpace if a responsive replica of the log has only reserved space left.
+  // Fails with kNoSpace if a responsive replica of the log has only reserved space left, or refuses it for
+  // its growth.
   virtual Task<Result<>> check_free_space(size_t log_index) = 0;
   // Must precede each append, without a suspension in between. Bulk traffic waits until the log's earlier
   // records are on their way to every healthy replica, and guest traffic only if a quorum is far behind.

@@ -59,6 +59,15 @@ Task<Result<>> run_server(daemon::Context& context, ServerOptions options) {
 void declare_options(daemon::OptionSet& set, ServerOptions& options) {
   set.add_size("capacity", options.capacity_bytes,
                "Size limit of the data log; 0 uses the file system's free space");
+  set.add_custom("refuse-first", "growing", "Whose writes stop first as space runs out: growing or all",
+                 [&options](const std::string& text) -> Result<> {
+                   if (text != "growing" && text != "all") {
+                     return make_error(ErrorCode::kInvalidArgument, "expected growing or all, not {}",
+                                       quote_text(text));
+                   }
+                   options.limits_growth = text == "growing";
+                   return {};
+                 });
   set.add_string("failure-domain", options.failure_domain,
                  "A log's replicas are in distinct failure domains (default: this machine)");
   set.add_string("zone", options.zone, "With three or more zones, a log's replicas are in distinct ones",

@@ -30,6 +30,8 @@ struct ServerOptions {
   std::vector<std::string> controller_addresses;
   // For all shards together. With 0, only the file system limits the size.
   uint64_t capacity_bytes = 0;
+  // Whether the logs that grow fastest are refused before the server is full.
+  bool limits_growth = true;
   // For all shards together. 0 stops the periodic scrub; reads still verify and repair.
   uint64_t scrub_bytes_per_second = 16 * kMiB;
   // The scrub exceeds that rate if a pass would take longer.

@@ -82,6 +82,7 @@ Task<Result<std::unique_ptr<Shard>>> Shard::open(Runtime& runtime, engine::Devic
       .directory = location.directory + "/data",
       .capacity_bytes = options.capacity_bytes,
       .max_open_segment_count = options.max_open_segment_count / location.identity.shard_count() + 1,
+      .limits_growth = options.limits_growth,
       .device_activity = std::move(device_activity)};
   CO_ASSIGN_OR_RETURN(auto engine,
                       co_await engine::open_engine(runtime, *file_system, std::move(index), engine_options));
@@ -137,6 +138,7 @@ ShardReport Shard::make_report() const {
                                                           report.engine.pending_write_duration / 1s)};
   }
   report.is_full = engine_->is_full();
+  report.refused_log_ids = engine_->list_refused_logs();
   report.scrub = scrubber_.get_progress();
   report.unverified_replica_count = context_.unverified_log_ids.size();
   report.damaged_log_ids = context_.damaged_ranges.list_log_ids(ShardReport::kMaxDamagedLogCount);
@@ -207,6 +209,9 @@ void Shard::add_handler(const rpc::Method<Request, Response>& method, Service& s
         wire::ServerStamp& stamp = *reply.message.mutable_stamp();
         stamp.set_durable_counter(history_.issue_counter());
         stamp.set_is_full(engine_->is_full());
+        for (const LogId log_id : engine_->list_refused_logs()) {
+          stamp.add_refused_log_ids(log_id);
+        }
         stamp.set_bulk_record_size(engine_->get_batch_target_size());
         stamp.set_start_id(history_.get_start_id());
         stamp.set_platform(platform_);

@@ -88,7 +88,10 @@ void add_shard_totals(wire::StorageStatus& status, std::span<const ShardReport> 
     status.set_is_full(status.is_full() || report.is_full);
     status.set_max_shard_extent_count(std::max(status.max_shard_extent_count(), engine.data_extent_count));
     status.set_relocated_bytes(status.relocated_bytes() + engine.relocated_bytes);
+    status.mutable_refused_log_ids()->Add(report.refused_log_ids.begin(), report.refused_log_ids.end());
   }
+  status.set_refuses_only_growth(!status.is_full() && !status.refused_log_ids().empty());
+  status.set_is_full(status.is_full() || status.refuses_only_growth());
 }
 
 void add_shard_states(wire::StorageStatus& status, std::span<const ShardReport> reports) {
@@ -116,8 +119,10 @@ MetricsSnapshot build_metrics(const wire::StorageStatus& status, std::span<const
   for (const ShardReport& report : reports) {
     add_shard_metrics(metrics, report);
   }
-  metrics.add_gauge("handoff_storage_full", "1 while the server accepts no new data.",
+  metrics.add_gauge("handoff_storage_full", "1 while the server refuses the data of some or all logs.",
                     status.is_full() ? 1 : 0);
+  metrics.add_gauge("handoff_storage_refused_logs", "Logs that are refused for their growth.",
+                    status.refused_log_ids_size());
   metrics.add_gauge("handoff_storage_capacity_bytes", "Limit of the data log.",
                     static_cast<double>(status.capacity_bytes()));
   metrics.add_gauge("handoff_storage_quarantined", "Shards that are offline.", status.offline_shards_size());

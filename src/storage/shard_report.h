@@ -25,6 +25,7 @@ struct ShardReport {
   ShardStatistics statistics;
   engine::EngineStatistics engine;
   bool is_full = false;
+  std::vector<LogId> refused_log_ids;
   // The other servers in the replicas' memberships.
   std::set<PeerAddress> peers;
   uint64_t untrusted_replica_count = 0;

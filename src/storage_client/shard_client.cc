@@ -147,6 +147,7 @@ void ShardClient::raise_witness(uint64_t durable_counter, StartId start_id) {
 void ShardClient::record_reply(const wire::ServerStamp& stamp) {
   raise_witness(stamp.durable_counter(), StartId(stamp.start_id()));
   is_full_ = stamp.is_full();
+  refused_log_ids_.assign(stamp.refused_log_ids().begin(), stamp.refused_log_ids().end());
   bulk_record_size_ = stamp.bulk_record_size();
   last_reply_time_ = get_time();
   if (!is_reachable()) {

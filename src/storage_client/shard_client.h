@@ -96,8 +96,12 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
   Task<> wait_until_reachable();
   // Succeeds if a request and a reply of full-size packets have just been exchanged. Callers share exchanges.
   Task<Result<>> verify_path();
-  // Both as of the last reply.
+  // All three as of the last reply.
   bool is_full() const { return is_full_; }
+  // Whether the shard is full, or refuses the log for its growth.
+  bool refuses_data(LogId log_id) const {
+    return is_full_ || std::ranges::count(refused_log_ids_, log_id) > 0;
+  }
   uint64_t get_bulk_record_size() const { return bulk_record_size_; }
   Duration get_round_trip_time() const { return round_trip_time_; }
   // Whether payloads may be forwarded by or to this shard.
@@ -128,6 +132,7 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
   bool has_opened_connections_ = false;
   bool keeps_connections_ = false;
   bool is_full_ = false;
+  std::vector<uint64_t> refused_log_ids_;
   uint64_t bulk_record_size_ = 0;
   // Never kSlow or kStalled, which get_health derives from flow_control_.
   Health ping_health_ = Health::kHealthy;

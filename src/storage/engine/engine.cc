@@ -6,6 +6,7 @@
 #include "storage/engine/format/record_format.h"
 #include "storage/engine/log_import.h"
 #include "storage/engine/reclamation/defragmenter.h"
+#include "storage/engine/reclamation/growth_limiter.h"
 #include "storage/engine/recovery.h"
 
 namespace handoff::engine {
@@ -68,6 +69,12 @@ class LogStructuredEngine final : public Engine {
     RETURN_IF_ERROR(state_.status);
     RETURN_IF_ERROR(validate_record(record, Sequence(log.get_state().get_last_position().sequence + 1)));
     RETURN_IF_ERROR(admission_.admit_data(log_id, record.payload.size(), SpaceLevel::kExhausted));
+    if (!record.payload.empty()) {
+      growth_limiter_.record_append(log_id);
+    }
+    if (!is_bulk(traffic_class)) {
+      state_.options.device_activity->users.record_request(log_id, get_time());
+    }
     defragmenter_.record_writes(log_id, record.header.extents);
     log.append_record(std::move(record), traffic_class);
     return {};
@@ -167,12 +174,12 @@ class LogStructuredEngine final : public Engine {
 
   uint64_t get_durable_counter() const override { return state_.writer.get_head().durable_counter; }
   bool is_full() const override { return admission_.is_full(); }
+  std::vector<LogId> list_refused_logs() override { return growth_limiter_.list_refused_logs(); }
   uint64_t get_batch_target_size() const override { return state_.writer.get_target_size(); }
   uint64_t get_max_urgent_batch_size() const override { return state_.writer.get_max_urgent_size(); }
 
   std::optional<uint64_t> get_live_bytes(LogId log_id) const override {
-    const StoredLog* log = state_.catalog.find_log({.log_id = log_id});
-    return log == nullptr ? std::nullopt : state_.map_usage.sum_data_bytes(log->map_ids);
+    return state_.get_live_bytes(log_id);
   }
 
   EngineStatistics get_statistics() const override {
@@ -230,6 +237,7 @@ class LogStructuredEngine final : public Engine {
   GarbageCollector collector_{state_, checkpointer_};
   Defragmenter defragmenter_{state_};
   SpaceAdmission admission_{state_, checkpointer_, collector_};
+  GrowthLimiter growth_limiter_{state_, collector_};
   std::map<LogId, OpenLog> logs_;
   TaskScope scope_;
 };

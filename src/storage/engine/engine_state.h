@@ -6,6 +6,7 @@
 #include "storage/engine/data_log/log_writer.h"
 #include "storage/engine/index/catalog.h"
 #include "storage/engine/index/map_usage.h"
+#include "storage/engine/read_scheduler.h"
 
 namespace handoff::engine {
 
@@ -24,6 +25,12 @@ struct EngineState : EngineContext {
     return index.get_changed_count() < factor * options.checkpoint_extent_count;
   }
 
+  // See Engine::get_live_bytes.
+  std::optional<uint64_t> get_live_bytes(LogId log_id) const {
+    const StoredLog* log = catalog.find_log({.log_id = log_id});
+    return log == nullptr ? std::nullopt : map_usage.sum_data_bytes(log->map_ids);
+  }
+
   std::unique_ptr<KeyValueStore> store;
   ExtentIndex index;
   Catalog catalog{index};
@@ -32,6 +39,7 @@ struct EngineState : EngineContext {
   SegmentPool segments{*this, std::min(options.max_segment_size, 2 * wire::kMaxRecordPayloadSize)};
   LogWriter writer{*this, segments};
   MapUsageTable map_usage;
+  ReadScheduler read_scheduler{options.device_activity->users};
   std::set<LogId> torn_log_ids;
 };
 

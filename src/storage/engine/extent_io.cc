@@ -22,8 +22,13 @@ Task<Result<Buffer>> repeat_failed_read(EngineState& engine, ByteRange blocks) {
 // Reads extents with one request for each group that is adjacent in the data log.
 class ExtentReader {
  public:
-  ExtentReader(EngineState& engine, std::span<const StoredExtent> extents, wire::TrafficClass traffic_class)
-      : engine_(engine), extents_(extents), traffic_class_(traffic_class), results_(extents.size()) {
+  ExtentReader(EngineState& engine, std::span<const StoredExtent> extents, wire::TrafficClass traffic_class,
+               flow::Window* window = nullptr)
+      : engine_(engine),
+        extents_(extents),
+        traffic_class_(traffic_class),
+        window_(window),
+        results_(extents.size()) {
     for (size_t index = 0; index < extents.size(); ++index) {
       if (extents[index].get_data_size() > 0) {
         sorted_indexes_.push_back(index);
@@ -77,17 +82,47 @@ class ExtentReader {
     co_return co_await engine_.scattered_reads.acquire();
   }
 
+  Task<Result<Buffer>> read_part(ByteRange blocks) {
+    std::optional<flow::Window::Permit> window_permit =
+        window_ != nullptr ? window_->try_acquire(blocks.length) : std::nullopt;
+    if (window_ != nullptr && !window_permit) {
+      window_permit.emplace(co_await window_->acquire(blocks.length));
+    }
+    Semaphore::Permit permit;
+    if (is_bulk(traffic_class_) || groups_.size() > kMaxUnqueuedRequestCount) {
+      permit = co_await acquire_permit(blocks.length);
+    }
+    Result<Buffer> data = co_await engine_.segments.read_blocks(blocks.offset, blocks.length);
+    if (window_permit) {
+      window_permit->complete(engine_.options.device_activity->model.get_fixed_cost());
+    }
+    if (!data && data.error().code == ErrorCode::kIoError) {
+      data = co_await repeat_failed_read(engine_, blocks);
+    }
+    co_return std::move(data);
+  }
+
+  // A request that is large for the device would delay the other logs by itself.
+  Task<Result<Buffer>> read_in_parts(ByteRange blocks, uint64_t part_size) {
+    std::vector<Task<Result<Buffer>>> reads;
+    for (uint64_t offset = blocks.offset; offset < blocks.end(); offset += part_size) {
+      reads.push_back(read_part({offset, std::min(part_size, blocks.end() - offset)}));
+    }
+    BufferList parts;
+    for (Result<Buffer>& part : co_await collect_results(std::move(reads))) {
+      CO_RETURN_IF_ERROR(part);
+      parts.push_back(std::move(*part));
+    }
+    co_return concatenate_buffers(parts);
+  }
+
   Task<Result<>> read_groups() {
     while (started_count_ < groups_.size()) {
       const Group& group = groups_[started_count_++];
-      Semaphore::Permit permit;
-      if (is_bulk(traffic_class_) || groups_.size() > kMaxUnqueuedRequestCount) {
-        permit = co_await acquire_permit(group.blocks.length);
-      }
-      Result<Buffer> blocks = co_await engine_.segments.read_blocks(group.blocks.offset, group.blocks.length);
-      if (!blocks && blocks.error().code == ErrorCode::kIoError) {
-        blocks = co_await repeat_failed_read(engine_, group.blocks);
-      }
+      const bool should_split = window_ != nullptr && group.blocks.length > 2 * window_->get_transfer_size();
+      auto read =
+          should_split ? read_in_parts(group.blocks, window_->get_transfer_size()) : read_part(group.blocks);
+      const Result<Buffer> blocks = co_await read;
       for (const size_t index : group.indexes) {
         results_[index] = blocks ? extract_data(extents_[index], *blocks, group.blocks.offset) : blocks;
       }
@@ -111,6 +146,7 @@ class ExtentReader {
   EngineState& engine_;
   std::span<const StoredExtent> extents_;
   wire::TrafficClass traffic_class_;
+  flow::Window* window_;
   std::vector<Result<Buffer>> results_;
   // The data extents in address order.
   std::vector<size_t> sorted_indexes_;
@@ -125,14 +161,16 @@ Task<std::vector<Result<Buffer>>> read_each_extent(EngineState& engine, std::spa
   co_return co_await ExtentReader(engine, extents, traffic_class).read_extents();
 }
 
-Task<Result<ExtentData>> read_extent_data(EngineState& engine, std::span<const StoredExtent> extents) {
+Task<Result<ExtentData>> read_extent_data(EngineState& engine, std::span<const StoredExtent> extents,
+                                          std::shared_ptr<flow::Window> window) {
   if (const auto lost = std::ranges::find(extents, ExtentKind::kLost, &StoredExtent::kind);
       lost != extents.end()) {
     co_return make_error(ErrorCode::kCorruption, "this replica has no intact copy: offset={} length={}",
                          lost->range.offset, lost->range.length);
   }
   ExtentData data{.extents = {extents.begin(), extents.end()}};
-  for (Result<Buffer>& result : co_await read_each_extent(engine, extents)) {
+  ExtentReader reader(engine, extents, wire::TRAFFIC_CLASS_GUEST, window.get());
+  for (Result<Buffer>& result : co_await reader.read_extents()) {
     CO_ASSIGN_OR_RETURN(Buffer buffer, std::move(result));
     engine.statistics.read_bytes += buffer.size();
     if (!buffer.empty()) {

@@ -15,7 +15,9 @@ inline constexpr uint64_t kMaxReadGap = 16 * kKiB;
 Task<std::vector<Result<Buffer>>> read_each_extent(
     EngineState& engine, std::span<const StoredExtent> extents,
     wire::TrafficClass traffic_class = wire::TRAFFIC_CLASS_GUEST);
-// Like read_each_extent, but fails if any extent does or is lost.
-Task<Result<ExtentData>> read_extent_data(EngineState& engine, std::span<const StoredExtent> extents);
+// Like read_each_extent, but fails if any extent does or is lost. The device requests wait for `window`,
+// which may be null.
+Task<Result<ExtentData>> read_extent_data(EngineState& engine, std::span<const StoredExtent> extents,
+                                          std::shared_ptr<flow::Window> window = nullptr);
 
 }  // namespace handoff::engine

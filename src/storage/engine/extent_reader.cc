@@ -130,7 +130,9 @@ Task<Result<ExtentData>> read_range(EngineState& engine, const StoredLog& log, B
                         .max_data_size = kMaxDiskSize,
                         .merges_contiguous_extents = true};
   CO_ASSIGN_OR_RETURN(const ScanResult scan, co_await scan_log(engine, log, query));
-  CO_ASSIGN_OR_RETURN(ExtentData data, co_await read_extent_data(engine, scan.extents));
+  CO_ASSIGN_OR_RETURN(
+      ExtentData data,
+      co_await read_extent_data(engine, scan.extents, engine.read_scheduler.find_window(log.log_id)));
   data.extents = fill_gaps(scan, range.offset);
   co_return data;
 }

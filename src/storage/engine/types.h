@@ -17,6 +17,7 @@
 #include "protocol/storage.pb.h"
 #include "storage/engine/data_log/device_model.h"
 #include "storage/engine/data_log/device_space.h"
+#include "storage/engine/data_log/device_users.h"
 
 namespace handoff::engine {
 
@@ -24,6 +25,7 @@ namespace handoff::engine {
 struct DeviceActivity {
   DeviceModel model;
   DeviceSpace space;
+  DeviceUsers users;
   // The batches, except for copies of local data, with a write that found more than the target queueing
   // delay.
   std::atomic<uint64_t> delayed_batch_count = 0;
@@ -41,6 +43,8 @@ struct EngineOptions {
   size_t max_open_segment_count = 256;
   // The number of changed extents that starts an index update. A multiple of it causes backpressure.
   size_t checkpoint_extent_count = 16384;
+  // Whether Engine::list_refused_logs names any log.
+  bool limits_growth = true;
   std::shared_ptr<DeviceActivity> device_activity = std::make_shared<DeviceActivity>();
 };
 

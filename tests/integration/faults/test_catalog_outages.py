@@ -8,7 +8,7 @@ import pytest
 
 from harness.command_history import RUNNING_VMS, CommandHistory
 from harness.etcd_backup import EtcdBackup
-from harness.nbd_client import connect_to_export, fill_pool, write_flushed_data
+from harness.nbd_client import connect_to_export, fill_pool, start_fillable_cluster, write_flushed_data
 from harness.polling import wait_until
 from harness.storage_mistakes import cut_power, get_data_directory, remove_boot_records
 
@@ -115,7 +115,7 @@ def test_the_third_server_brings_the_catalog_back(cluster, scratch_directory, et
 
 
 def test_a_full_pool_can_be_emptied_after_a_restore(make_cluster, scratch_directory):
-    cluster = make_cluster().start("--storage-option", "capacity=64M", "--storage-option", "shards=1")
+    cluster = start_fillable_cluster(make_cluster())
     backup = EtcdBackup(cluster, scratch_directory)
     expected = write_flushed_data(connect_to_export(cluster.attach_new_disk("kept")), MIB)
     fill_pool(connect_to_export(cluster.attach_new_disk("large", size="1G")))

@@ -2,12 +2,12 @@
 
 import random
 
-from harness.nbd_client import MIB, connect_to_export, fill_pool
+from harness.nbd_client import MIB, connect_to_export, fill_pool, start_fillable_cluster
 from harness.qemu import TICKING_BOOT_SECTOR, boot_sector
 
 
 def test_a_deletion_on_a_full_pool_drops_no_acknowledged_write(make_cluster):
-    cluster = make_cluster().start("--storage-option", "capacity=64M", "--storage-option", "shards=1")
+    cluster = start_fillable_cluster(make_cluster())
     boot_sector(cluster, TICKING_BOOT_SECTOR)
     fill_pool(connect_to_export(cluster.attach_new_disk("ballast", host="host-1", size="1G")))
     # The firmware's own writes are write-through, so these use the VM's export directly.

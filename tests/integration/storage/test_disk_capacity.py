@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import nbd
 import pytest
 
-from harness.nbd_client import connect_to_export, fill_pool, write_flushed_data
+from harness.nbd_client import connect_to_export, fill_pool, start_fillable_cluster, write_flushed_data
 from harness.polling import wait_until
 
 MIB = 1 << 20
@@ -48,7 +48,7 @@ def test_many_disks_share_a_cache_that_is_smaller_than_each(make_cluster):
 
 @pytest.fixture
 def small_pool(make_cluster):
-    return make_cluster().start("--storage-option", "capacity=64M", "--storage-option", "shards=1")
+    return start_fillable_cluster(make_cluster())
 
 
 def try_flush(export):
@@ -118,7 +118,7 @@ def test_a_full_pool_loses_nothing_and_allows_abort_and_delete(small_pool):
 
 
 def test_shards_share_the_capacity_and_a_disk_can_be_deleted_when_it_is_full(make_cluster):
-    cluster = make_cluster().start("--storage-option", "capacity=256M", "--storage-option", "shards=4")
+    cluster = start_fillable_cluster(make_cluster(), "256M", shard_count=4)
     export = connect_to_export(cluster.attach_new_disk("data", size="1G"))
     flushed_size = (len(fill_pool(export, 256)) - 1) * MIB
     assert flushed_size >= 0.75 * 256 * MIB
@@ -146,7 +146,7 @@ def test_shards_share_the_capacity_and_a_disk_can_be_deleted_when_it_is_full(mak
 
 
 def test_a_replica_that_missed_the_last_writes_to_a_full_pool_catches_up(make_cluster):
-    cluster = make_cluster().start("--storage-option", "capacity=256M", "--storage-option", "shards=4")
+    cluster = start_fillable_cluster(make_cluster(), "256M", shard_count=4)
     export = connect_to_export(cluster.attach_new_disk("data", size="1G"))
     [pid] = cluster.signal_nodes(signal.SIGSTOP, "storage-1")
     flushed_size = (len(fill_pool(export, 256)) - 1) * MIB

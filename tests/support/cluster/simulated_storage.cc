@@ -78,6 +78,7 @@ SimulatedStorage::SimulatedStorage(Simulation& simulation, SimulatedStorageOptio
                 .platform = options.platform,
                 .controller_addresses = options.controller_addresses,
                 .capacity_bytes = options.capacity_bytes,
+                .limits_growth = options.limits_growth,
                 .scrub_bytes_per_second = options.scrub_bytes_per_second,
                 .scrub_period = options.scrub_period,
                 .device_limits = {.bytes_per_second = options.device_bytes_per_second,

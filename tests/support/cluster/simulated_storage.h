@@ -20,6 +20,8 @@ struct SimulatedStorageOptions {
   wire::Platform platform = wire::PLATFORM_PHYSICAL;
   // Per server. A rate of 0 is unlimited.
   uint64_t capacity_bytes = 64 * kGiB;
+  // With the product's default, a single writer would be refused before its servers are full.
+  bool limits_growth = false;
   uint64_t device_bytes_per_second = 0;
   uint64_t device_operations_per_second = 0;
   Duration added_sync_latency{};

@@ -35,6 +35,12 @@ def write_flushed_data(export, byte_count, offset=0):
     return contents
 
 
+def start_fillable_cluster(cluster, capacity="64M", shard_count=1):
+    """Its servers refuse no disk until they are full for all."""
+    return cluster.start(*(f"--storage-option={option}" for option in
+                           (f"capacity={capacity}", f"shards={shard_count}", "refuse-first=all")))
+
+
 def fill_pool(export, max_chunk_count=128):
     """Writes and flushes until ENOSPC. Returns the acknowledged chunks, of which the last is unflushed."""
     chunks = []

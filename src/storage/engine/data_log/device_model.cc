@@ -81,6 +81,7 @@ void DeviceModel::update_batch_size() {
   };
   batch_size_ = get_size(get_transfer_time());
   urgent_batch_size_ = get_size(std::max(get_transfer_time(), scale_sync_latency(kUrgentSyncFactor)));
+  single_log_size_ = get_size(std::max(get_transfer_time(), scale_sync_latency(kSingleLogSyncFactor)));
 }
 
 Duration DeviceModel::scale_sync_latency(double factor) const {

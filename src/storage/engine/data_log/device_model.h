@@ -15,6 +15,8 @@ inline constexpr double kBulkSyncFactor = 0.5;
 // The longest transfer time of an urgent batch. Guests' flushes do not yield, so a shard whose batches cannot
 // grow with the sync latency accumulates a queue without bound.
 inline constexpr double kUrgentSyncFactor = 8;
+// The same for the flushes of one log, while other logs use the device.
+inline constexpr double kSingleLogSyncFactor = 2;
 
 // What a durable write costs on one device: latency = fixed cost + size / bandwidth. The bandwidth is that of
 // one shard beside the others, so the batches of all shards together occupy the device for the transfer time.
@@ -50,6 +52,8 @@ class DeviceModel {
   uint64_t get_batch_size() const { return batch_size_.load(std::memory_order_relaxed); }
   // The most that an urgent batch takes from its queue. At least get_batch_size().
   uint64_t get_urgent_batch_size() const { return urgent_batch_size_.load(std::memory_order_relaxed); }
+  // The most that it takes of one log's flushes on a shared device. Between the other two.
+  uint64_t get_single_log_size() const { return single_log_size_.load(std::memory_order_relaxed); }
   // The typical latency of one block on the idle device.
   Duration get_fixed_cost() const;
 
@@ -90,6 +94,7 @@ class DeviceModel {
   std::atomic<int> write_count_ = 0;
   std::atomic<uint64_t> batch_size_ = flow::kMinTransferSize;
   std::atomic<uint64_t> urgent_batch_size_ = flow::kMinTransferSize;
+  std::atomic<uint64_t> single_log_size_ = flow::kMinTransferSize;
 
   mutable std::mutex mutex_;
   // Of single blocks that were written while this server had no other write in flight. Only the minimum sizes

@@ -12,6 +12,8 @@ struct DeviceSpace {
 
   Sum engine_count = 0;
   Sum used_bytes = 0;
+  // The garbage in the segments that garbage collection takes when space is low.
+  Sum reclaimable_bytes = 0;
   // The files that engines have allocated, less what they need for the segments that they prepare in advance.
   Sum allocated_bytes = 0;
   // allocated_bytes and the file system's free space, as any engine last saw them.
@@ -43,6 +45,7 @@ class SumTerm {
       sum_ += value - std::exchange(value_, value);
     }
   }
+  int64_t get_value() const { return value_; }
   int64_t get_other_terms() const { return sum_ - value_; }
 
  private:

@@ -179,6 +179,10 @@ LogWriter::Batch LogWriter::collect_batch(wire::TrafficClass traffic_class) {
 }
 
 void LogWriter::fill_batch(Batch& batch, wire::TrafficClass traffic_class, uint64_t target_size) {
+  // Every other log waits for the whole batch.
+  const bool limits_streams = traffic_class == wire::TRAFFIC_CLASS_GUEST &&
+                              context_.options.device_activity->users.is_shared(get_time());
+  std::map<uint64_t, uint64_t> stream_sizes;
   while (batch.writes.size() < kMaxBatchOperationCount) {
     const wire::TrafficClass next_class =
         is_bulk(traffic_class) ? select_bulk_class().value_or(traffic_class) : traffic_class;
@@ -192,6 +196,13 @@ void LogWriter::fill_batch(Batch& batch, wire::TrafficClass traffic_class, uint6
          align_up(batch.prefix_size + next->get_size(), kBlockSize) + batch.payload_size >
              get_batch_capacity(batch))) {
       return;
+    }
+    if (limits_streams) {
+      uint64_t& stream_size = stream_sizes[next->stream_id];
+      if (stream_size > 0 && stream_size + next->get_size() / 2 > get_device_model().get_single_log_size()) {
+        return;
+      }
+      stream_size += next->get_size();
     }
     // An urgent operation may start before its turn, which must not move the clock past the queued bulk ones.
     const double tag = shares_.reserve_transfer(next_class, next->get_size());

@@ -164,8 +164,7 @@ void SegmentPool::add_collectable_segment(SegmentId segment_id) {
   const Segment& segment = segments_.at(segment_id);
   if (segment.live_bytes > 0) {
     collectable_.emplace(segment.get_live_fraction(), segment_id);
-    // While an import is being merged, two maps can refer to the same bytes.
-    garbage_bytes_ += segment.size - std::min(segment.size, segment.live_bytes);
+    count_garbage(segment, 1);
     return;
   }
   free_files_.push_back({segment_id, segment.size, get_time()});
@@ -179,7 +178,17 @@ void SegmentPool::add_collectable_segment(SegmentId segment_id) {
 void SegmentPool::remove_collectable_segment(SegmentId segment_id) {
   const Segment& segment = segments_.at(segment_id);
   collectable_.erase({segment.get_live_fraction(), segment_id});
-  garbage_bytes_ -= segment.size - std::min(segment.size, segment.live_bytes);
+  count_garbage(segment, -1);
+}
+
+void SegmentPool::count_garbage(const Segment& segment, int64_t sign) {
+  // While an import is being merged, two maps can refer to the same bytes.
+  const int64_t change =
+      sign * static_cast<int64_t>(segment.size - std::min(segment.size, segment.live_bytes));
+  garbage_bytes_ += change;
+  if (segment.get_live_fraction() < kMaxLiveFractionOnLowSpace) {
+    reclaimable_bytes_.set_value(reclaimable_bytes_.get_value() + change);
+  }
 }
 
 void SegmentPool::release_index_reserve() {

@@ -18,6 +18,9 @@ struct Segment {
   double get_live_fraction() const { return static_cast<double>(live_bytes) / std::max<uint64_t>(size, 1); }
 };
 
+// Garbage collection takes no segment with this fraction of live data or more.
+inline constexpr double kMaxLiveFractionOnLowSpace = 0.9;
+
 // A byte count, or the change of one, for each segment. Segments with 0 may be absent.
 using SegmentUsage = std::map<SegmentId, int64_t>;
 
@@ -108,6 +111,8 @@ class SegmentPool {
   uint64_t get_engine_count() const { return context_.get_device_space().engine_count; }
   void add_collectable_segment(SegmentId segment_id);
   void remove_collectable_segment(SegmentId segment_id);
+  // A `sign` of -1 removes it.
+  void count_garbage(const Segment& segment, int64_t sign);
   void publish_allocated_bytes();
   void request_maintenance();
 
@@ -133,6 +138,7 @@ class SegmentPool {
   uint64_t index_reserve_bytes_ = 0;
   SumTerm engine_count_{context_.get_device_space().engine_count, 1};
   SumTerm used_bytes_{context_.get_device_space().used_bytes};
+  SumTerm reclaimable_bytes_{context_.get_device_space().reclaimable_bytes};
   SumTerm allocated_bytes_{context_.get_device_space().allocated_bytes};
   bool should_release_index_reserve_ = false;
   bool is_maintenance_requested_ = false;

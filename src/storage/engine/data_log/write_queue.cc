@@ -6,9 +6,9 @@ void WriteQueue::push(QueuedWrite write) {
   write.traffic_class = normalize_class(write.traffic_class);
   raise_priority(write.stream_id, write.traffic_class);
   std::list<QueuedWrite>& stream = streams_[write.stream_id];
-  const QueuedWrite& queued = stream.emplace_back(std::move(write));
+  QueuedWrite& queued = stream.emplace_back(std::move(write));
   if (stream.size() == 1) {
-    get_heads(queued).emplace(queued.sequence, &queued);
+    add_head(queued);
   }
 }
 
@@ -22,11 +22,12 @@ void WriteQueue::raise_priority(uint64_t stream_id, wire::TrafficClass traffic_c
   std::list<QueuedWrite>& stream = entry->second;
   for (auto write = stream.rbegin(); write != stream.rend() && write->traffic_class > traffic_class;
        ++write) {
-    // It is empty unless the write is the first of its stream.
-    Heads::node_type head = get_heads(*write).extract(write->sequence);
+    const bool is_head = remove_head(*write);
     write->is_raised |= is_bulk(write->traffic_class) && !is_bulk(traffic_class);
     write->traffic_class = traffic_class;
-    get_heads(*write).insert(std::move(head));
+    if (is_head) {
+      add_head(*write);
+    }
   }
 }
 
@@ -44,15 +45,26 @@ QueuedWrite WriteQueue::pop(uint64_t stream_id) {
   std::list<QueuedWrite>& stream = streams_.at(stream_id);
   QueuedWrite write = std::move(stream.front());
   stream.pop_front();
-  get_heads(write).erase(write.sequence);
+  remove_head(write);
+  finish_tag_ = std::max(finish_tag_, write.finish_tag);
   uint64_t& allowance = classes_.at(write.traffic_class).overtaking_allowance;
   allowance = write.is_raised ? write.get_size() : allowance - std::min(allowance, write.get_size());
   if (stream.empty()) {
     streams_.erase(stream_id);
   } else {
-    get_heads(stream.front()).emplace(stream.front().sequence, &stream.front());
+    add_head(stream.front());
   }
   return write;
+}
+
+void WriteQueue::add_head(QueuedWrite& write) {
+  const bool is_fair = write.traffic_class == wire::TRAFFIC_CLASS_GUEST && !write.is_raised;
+  write.finish_tag = is_fair ? finish_tag_ + write.get_size() : 0;
+  get_heads(write).emplace(std::pair(write.finish_tag, write.sequence), &write);
+}
+
+bool WriteQueue::remove_head(const QueuedWrite& write) {
+  return get_heads(write).erase({write.finish_tag, write.sequence}) > 0;
 }
 
 WriteQueue::Heads& WriteQueue::get_heads(const QueuedWrite& write) {

@@ -37,11 +37,15 @@ struct QueuedWrite {
   TimePoint submit_time;
   // It was submitted in a bulk class, and has inherited an urgent one.
   bool is_raised = false;
+  // Of the first write of a stream in TRAFFIC_CLASS_GUEST: the bytes that each backlogged stream will have
+  // written at its end.
+  uint64_t finish_tag = 0;
 
   uint64_t get_size() const { return encoded_size + payload.size(); }
 };
 
-// Orders writes by traffic class and then by sequence, except that one stream's writes stay in order. A
+// Orders writes by traffic class and then by sequence, except that one stream's writes stay in order, and
+// that guests' streams get equal bytes, so that a small flush does not wait for the backlog of another. A
 // raised backlog can last long on a slow device, so it shares the bytes equally with the other writes of its
 // class.
 class WriteQueue {
@@ -58,8 +62,8 @@ class WriteQueue {
   QueuedWrite pop(uint64_t stream_id);
 
  private:
-  // The first writes of streams by sequence.
-  using Heads = std::map<uint64_t, const QueuedWrite*>;
+  // The first writes of streams by finish tag and sequence.
+  using Heads = std::map<std::pair<uint64_t, uint64_t>, const QueuedWrite*>;
 
   struct ClassQueue {
     Heads heads;
@@ -69,9 +73,14 @@ class WriteQueue {
   };
 
   Heads& get_heads(const QueuedWrite& write);
+  void add_head(QueuedWrite& write);
+  // Returns false if `write` is not the first of its stream.
+  bool remove_head(const QueuedWrite& write);
 
   std::map<uint64_t, std::list<QueuedWrite>> streams_;
   std::array<ClassQueue, wire::TrafficClass_ARRAYSIZE> classes_;
+  // The highest of the writes that have left the queue.
+  uint64_t finish_tag_ = 0;
 };
 
 }  // namespace handoff::engine

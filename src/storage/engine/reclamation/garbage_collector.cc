@@ -12,7 +12,6 @@ namespace {
 // With enough free space, garbage may grow to the size of the live data, which keeps copying cheap.
 constexpr double kMaxLiveFraction = 0.5;
 constexpr double kMaxLiveFractionForHeadroom = 0.8;
-constexpr double kMaxLiveFractionOnLowSpace = 0.9;
 constexpr size_t kMaxVictimCount = 16;
 constexpr Duration kCollectionRetryInterval = 10s;
 constexpr Duration kMaxUselessPassInterval = 1min;
