@@ -10,12 +10,16 @@ namespace {
 
 constexpr Duration kProgressInterval = 200ms;
 
+size_t count_clones(const Inventory& inventory, const Image& image) {
+  return image.clone_names.size() + list_readers(inventory, image.layer_ids).disk_names.size();
+}
+
 v1::Image describe_image(const Inventory& inventory, const Image& image) {
   v1::Image description;
   description.set_name(image.record.name());
   description.set_size(image.record.volume().size());
   description.set_data_bytes(image.record.data_bytes());
-  description.set_clone_count(list_image_readers(inventory, image).disk_names.size());
+  description.set_clone_count(count_clones(inventory, image));
   description.set_create_time_ns(image.record.create_time_ns());
   description.set_needs_confirmation(image.record.needs_confirmation());
   return description;
@@ -163,7 +167,7 @@ Result<wire::Empty> delete_image(LeadershipTerm& term, const v1::NameRequest& re
   if (!image->layer_ids.empty()) {
     return make_error(ErrorCode::kFailedPrecondition, "image {} is the base of {}: clone_count={}",
                       request.name(), describe_reader(term.inventory, *image->layer_ids.begin()),
-                      list_image_readers(term.inventory, *image).disk_names.size());
+                      count_clones(term.inventory, *image));
   }
   term.images.delete_image(request.name());
   return wire::Empty();

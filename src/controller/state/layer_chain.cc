@@ -7,27 +7,6 @@
 namespace handoff::controller {
 namespace {
 
-// Visits the layers in the order of their distance.
-LayerReaders collect_readers(const Inventory& inventory, const std::set<LayerId>& first_ids) {
-  LayerReaders readers;
-  std::set<LayerId> visited_ids;
-  const auto add_layers = [&](const std::set<LayerId>& layer_ids) {
-    for (const LayerId layer_id : layer_ids) {
-      if (visited_ids.insert(layer_id).second) {
-        readers.layers.push_back(&inventory.layers.at(layer_id));
-      }
-    }
-  };
-  add_layers(first_ids);
-  for (size_t index = 0; index < readers.layers.size(); ++index) {
-    const LayerReferences& references = inventory.get_references(readers.layers[index]->get_id());
-    readers.disk_names.insert(references.disk_names.begin(), references.disk_names.end());
-    add_layers(references.child_ids);
-    add_layers(references.replacement_ids);
-  }
-  return readers;
-}
-
 std::shared_ptr<void> share_pin(std::weak_ptr<void>& pin) {
   std::shared_ptr<void> shared = pin.expired() ? std::make_shared<bool>() : pin.lock();
   pin = shared;
@@ -163,12 +142,27 @@ const Disk* find_owning_disk(const Inventory& inventory, const stored::Log& log)
 }
 
 LayerReaders list_readers(const Inventory& inventory, LayerId layer_id) {
-  return collect_readers(inventory, {layer_id});
+  return list_readers(inventory, std::set{layer_id});
 }
 
-LayerReaders list_image_readers(const Inventory& inventory, const Image& image) {
-  LayerReaders readers = collect_readers(inventory, image.layer_ids);
-  readers.disk_names.insert(image.clone_names.begin(), image.clone_names.end());
+// Visits the layers in the order of their distance.
+LayerReaders list_readers(const Inventory& inventory, const std::set<LayerId>& layer_ids) {
+  LayerReaders readers;
+  std::set<LayerId> visited_ids;
+  const auto add_layers = [&](const std::set<LayerId>& next_ids) {
+    for (const LayerId layer_id : next_ids) {
+      if (visited_ids.insert(layer_id).second) {
+        readers.layers.push_back(&inventory.layers.at(layer_id));
+      }
+    }
+  };
+  add_layers(layer_ids);
+  for (size_t index = 0; index < readers.layers.size(); ++index) {
+    const LayerReferences& references = inventory.get_references(readers.layers[index]->get_id());
+    readers.disk_names.insert(references.disk_names.begin(), references.disk_names.end());
+    add_layers(references.child_ids);
+    add_layers(references.replacement_ids);
+  }
   return readers;
 }
 

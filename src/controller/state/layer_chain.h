@@ -55,7 +55,7 @@ struct LayerReaders {
 };
 // It includes those that may still read the layer through a stored::ReplacedChain.
 LayerReaders list_readers(const Inventory& inventory, LayerId layer_id);
-LayerReaders list_image_readers(const Inventory& inventory, const Image& image);
+LayerReaders list_readers(const Inventory& inventory, const std::set<LayerId>& layer_ids);
 // Returns "snapshot NAME" or "disk NAME" for one of the layer's readers, and prefers the nearest.
 std::string describe_reader(const Inventory& inventory, LayerId layer_id);
 

@@ -24,7 +24,8 @@ void LayoutPublisher::publish_log(const stored::Log& log) {
   } else if (const auto disk = inventory_.find_disk(log.disk())) {
     publish_group((*disk)->group_id);
   } else if (const auto image = inventory_.find_image(log.image())) {
-    publish_disks(list_image_readers(inventory_, **image).disk_names);
+    publish_disks((*image)->clone_names);
+    publish_disks(list_readers(inventory_, (*image)->layer_ids).disk_names);
   } else if (const LayerId layer_id{log.layer_id()}; inventory_.layers.contains(layer_id)) {
     publish_disks(list_readers(inventory_, layer_id).disk_names);
   }
