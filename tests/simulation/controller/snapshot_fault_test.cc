@@ -141,6 +141,21 @@ TEST_F(SnapshotFaultTest, SnapshotIsPendingWhileItsOwnerLacksStorage) {
   EXPECT_EQ(export_snapshot("s"), "ab");
 }
 
+TEST_F(SnapshotFaultTest, TakeoverThatLosesUnflushedWritesRejectsAPendingSnapshot) {
+  add_disk("d");
+  write_contents("d", "a", /*force_unit_access=*/true);
+  write_contents("d", " b");
+  simulation.get_topology().partition_nodes({&hosts[0].get_node()}, storage.get_nodes());
+  start_call("CreateSnapshot", "name: 's' disk: 'd'");
+  simulation.run_for(1s);
+  // It gets the group's lock when the owner's first attempt has failed.
+  start_call("AttachDisk", "name: 'd' host: 'host-1' mode: ATTACH_MODE_TAKEOVER");
+  ASSERT_TRUE(wait_until([&] { return describe_disk("d").owner().host() == "host-1"; }, 3min));
+  EXPECT_EQ(controllers.wait_for_command("CreateSnapshot").state(), v1::COMMAND_STATE_REJECTED);
+  EXPECT_TRUE(list_snapshot_names().empty());
+  EXPECT_EQ(read_contents("d"), "a");
+}
+
 TEST_F(SnapshotFaultTest, MergeKeepsTheContentsWheneverItIsInterrupted) {
   for (int step = 0; step < 24; ++step) {
     SCOPED_TRACE(step);
