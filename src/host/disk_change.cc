@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/common/names.h"
 #include "base/io/combinators.h"
 #include "base/io/race.h"
 #include "protocol/layers.h"
@@ -18,6 +19,21 @@ Task<Result<>> run_step(Task<Result<>> step, Duration timeout, std::string name,
     co_return Failure(co_await cancellation.wait());
   };
   co_return co_await race_tasks(run_with_timeout(std::move(step), timeout, name), fail_on_cancellation());
+}
+
+// The reacquisition relies on this owner's knowledge of where the logs of those disks end.
+Result<> check_owns_sealing_layers(const wire::GroupLayout& current, const wire::GroupLayout& next) {
+  for (const wire::DiskLayout& disk : next.disks()) {
+    const auto is_same_disk = [&](const wire::DiskLayout& owned) {
+      return wire::has_overlay_of(disk, owned);
+    };
+    if (wire::find_sealing_layer(disk) != nullptr && std::ranges::none_of(current.disks(), is_same_disk)) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the host does not own the volume that it is to seal: disk={} volume_id={:x}",
+                        quote_text(disk.name()), disk.layers(0).volume_id());
+    }
+  }
+  return {};
 }
 
 // The convergence slows the guest's writes, so it starts only when flushes no longer halve the dirty data.
@@ -52,6 +68,7 @@ bool has_same_disks(const wire::GroupLayout& left, const wire::GroupLayout& righ
 }
 
 Task<Result<PreparedDisks>> prepare_disk_change(attachment::Attachment& attachment, DiskChange change) {
+  CO_RETURN_IF_ERROR(check_owns_sealing_layers(attachment.get_ownership().get_layout(), change.layout));
   PreparedDisks prepared{
       .disks = std::make_shared<attachment::DiskSet>(attachment.get_environment(), change.layout)};
   CO_ASSIGN_OR_RETURN(prepared.promised_epoch, co_await prepared.disks->get_ownership().probe_promised_epoch(

@@ -74,6 +74,7 @@ std::vector<ReplicatedLog*> adopt_known_ends(const GroupLogs& logs, const wire::
       known_logs.push_back(log);
     }
   }
+  std::ranges::copy(logs.list_logs_of_own_seals(), std::back_inserter(known_logs));
   for (ReplicatedLog* log : known_logs) {
     log->get_replicas().set_read_floor_as_end(true);
   }

@@ -126,6 +126,19 @@ void GroupLogs::update_layout(const wire::GroupLayout& layout) {
   }
 }
 
+std::vector<ReplicatedLog*> GroupLogs::list_logs_of_own_seals() const {
+  std::vector<ReplicatedLog*> logs;
+  for (int index = 0; index < layout_.disks_size(); ++index) {
+    const Disk& disk = disks_[index];
+    if (wire::find_sealing_layer(layout_.disks(index)) != nullptr &&
+        disk.sealing_layer->get_committed_positions().front().sequence > 0) {
+      append_logs(*disk.sealing_layer, logs);
+      append_logs(*disk.overlay, logs);
+    }
+  }
+  return logs;
+}
+
 replication::MetadataUpdate GroupLogs::get_metadata_update(const ReplicatedLog& log, bool is_takeover) {
   for (int index = 0; index < layout_.disks_size(); ++index) {
     wire::DiskLayout& disk = *layout_.mutable_disks(index);

@@ -44,6 +44,9 @@ class GroupLogs {
   std::span<ReplicatedLog* const> get_sealing_logs() const {
     return std::span(logs_).subspan(first_sealing_index_);
   }
+  // For a holder that continues an ownership: returns the logs of the sealing layers whose read floors it has
+  // from that ownership, and of the overlays above them, which no other holder has written.
+  std::vector<ReplicatedLog*> list_logs_of_own_seals() const;
   // Returns the argument of log.recover_and_start_epoch: null unless `log` is the first of its volume.
   replication::MetadataUpdate get_metadata_update(const ReplicatedLog& log, bool is_takeover);
   // Makes the sealing layers ordinary ones, and returns false if there are none. Precondition: their logs
