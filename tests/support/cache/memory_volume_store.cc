@@ -52,16 +52,17 @@ std::optional<Version> MemoryVolume::get_version(uint64_t offset) const {
   return entry != versions_.end() ? std::optional(entry->second) : std::nullopt;
 }
 
-std::vector<Extent> MemoryVolume::get_extents(ByteRange range) const {
+std::vector<Extent> MemoryVolume::get_extents(ByteRange range, size_t max_count) const {
   std::vector<Extent> extents;
   uint64_t offset = range.offset;
   const auto extend_to = [&](uint64_t end, ExtentKind kind) {
-    if (end > offset) {
+    if (end > offset && extents.size() < max_count) {
       extents.push_back({{offset, end - offset}, kind});
       offset = end;
     }
   };
-  for (auto [entry, last] = versions_.equal_range(make_interval(range)); entry != last; ++entry) {
+  for (auto [entry, last] = versions_.equal_range(make_interval(range));
+       entry != last && extents.size() < max_count; ++entry) {
     extend_to(entry->first.lower(), ExtentKind::kUnallocated);
     extend_to(std::min(entry->first.upper(), range.end()),
               entry->second == 0 ? ExtentKind::kZero : ExtentKind::kData);
@@ -166,8 +167,7 @@ Task<Result<std::vector<Extent>>> MemoryVolumeStore::read_allocation(ByteRange r
   HANDOFF_CHECK(wire::validate_range(range, get_geometry().size), "invalid range: offset={} length={}",
                 range.offset, range.length);
   ++allocation_read_count;
-  std::vector<Extent> extents = volume_.get_extents(range);
-  extents.resize(std::min(extents.size(), kMaxExtentCount));
+  std::vector<Extent> extents = volume_.get_extents(range, kMaxExtentCount);
   co_await read_control.wait_for_completion();
   co_return extents;
 }

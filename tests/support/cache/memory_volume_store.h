@@ -26,7 +26,7 @@ class MemoryVolume {
   const replication::VolumeGeometry& get_geometry() const { return geometry_; }
   // Returns nullopt for an unallocated sector.
   std::optional<Version> get_version(uint64_t offset) const;
-  std::vector<Extent> get_extents(ByteRange range) const;
+  std::vector<Extent> get_extents(ByteRange range, size_t max_count = SIZE_MAX) const;
   replication::VolumeContents get_contents(ByteRange range) const;
   void set_version(ByteRange range, Version version);
   void commit_record(size_t log_index, const std::vector<Extent>& extents, const Buffer& data);
