@@ -27,6 +27,7 @@ struct Options {
   std::set<std::string> added_fault_names;
   bool has_only_added_faults = false;
   bool has_command_operator = false;
+  bool has_snapshots = false;
   bool is_virtual = false;
   // With 0, the seed selects these.
   unsigned duration_seconds = 0;
@@ -51,6 +52,7 @@ int run_seed(const Child& child, const Options& options) {
   if (options.has_command_operator && !config.command_operator) {
     config.command_operator = config.vms.front();
   }
+  config.has_snapshots = config.has_snapshots || options.has_snapshots;
   if (config.has_fault("machine_revert")) {
     config.fleet.storage.platform = wire::PLATFORM_VIRTUAL;
   }
@@ -155,6 +157,7 @@ int main(int argc, char** argv) {
       ->needs(add_fault);
   app.add_flag("--commands", options.has_command_operator,
                "Every seed has an operator whose commands are checked");
+  app.add_flag("--snapshots", options.has_snapshots, "Every seed takes, checks and deletes snapshots");
   app.add_flag("--virtual", options.is_virtual, "Every host and storage server declares a virtual platform");
   CLI11_PARSE(app, argc, argv);
   return handoff::sim::run_seeds(options);

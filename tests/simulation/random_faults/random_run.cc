@@ -4,6 +4,7 @@
 #include "base/common/threshold.h"
 #include "protocol/enum_names.h"
 #include "tests/simulation/random_faults/command_operator.h"
+#include "tests/simulation/random_faults/snapshot_operator.h"
 #include "tests/simulation/random_faults/standalone_disk.h"
 #include "tests/support/fleet/recovery_check.h"
 
@@ -28,14 +29,18 @@ class RandomRun {
     fleet_.simulation.get_topology().set_default_link_options(config_.link);
     fleet_.controllers.get_store().delay = config_.etcd_delay;
     for (const GuestOptions& options : config_.vms) {
-      context_.exposure.watch_vm(fleet_.create_vm(random_.generate_below(fleet_.hosts.size()), options));
+      VmOracle& vm = fleet_.create_vm(random_.generate_below(fleet_.hosts.size()), options);
+      context_.exposure.watch_vm(vm);
+      if (config_.has_snapshots) {
+        snapshot_operators_.emplace_back(context_, vm, report_.counts);
+      }
     }
     report_.verdict = run_faults_and_migrations();
     log_info("faults ended: time={:.6f}", to_seconds(random_.get_elapsed_time()));
     if (report_.verdict) {
-      report_.verdict = check_recovery(
-          fleet_, may_restart_vms_ ? VmRestarts::kAllowed : VmRestarts::kForbidden, list_data_loss_servers(),
-          commands_ ? RecordCheck([this] { return commands_->check_names(); }) : RecordCheck());
+      report_.verdict =
+          check_recovery(fleet_, may_restart_vms_ ? VmRestarts::kAllowed : VmRestarts::kForbidden,
+                         list_data_loss_servers(), [this] { return check_records(); });
     }
     if (report_.verdict) {
       report_.verdict = context_.exposure.check_boots();
@@ -55,6 +60,16 @@ class RandomRun {
   }
 
  private:
+  Task<Result<>> check_records() {
+    if (commands_) {
+      CO_RETURN_IF_ERROR(co_await commands_->check_names());
+    }
+    for (SnapshotOperator& snapshots : snapshot_operators_) {
+      CO_RETURN_IF_ERROR(co_await snapshots.check_snapshots());
+    }
+    co_return {};
+  }
+
   DataLossServers list_data_loss_servers() const {
     DataLossServers names;
     for (const Damage& damage : context_.damages) {
@@ -81,6 +96,9 @@ class RandomRun {
       }
       if (disk) {
         tasks.spawn(disk->run_commands(config_.max_migration_interval));
+      }
+      for (SnapshotOperator& snapshots : snapshot_operators_) {
+        tasks.spawn(snapshots.run_commands(2 * config_.max_migration_interval + 1s));
       }
       for (const auto& [name, vm] : fleet_.vms) {
         tasks.spawn(migrate_repeatedly(vm));
@@ -169,6 +187,7 @@ class RandomRun {
   FaultContext context_{fleet_};
   Scheduler& random_ = context_.random;
   std::optional<CommandOperator> commands_;
+  std::deque<SnapshotOperator> snapshot_operators_;
   bool may_restart_vms_ = false;
   RunReport report_;
 };

@@ -98,6 +98,7 @@ RunConfig generate_run_config(uint64_t seed) {
   if (random.generate_bool(0.2)) {
     config.fleet.host_platform = wire::PLATFORM_VIRTUAL;
   }
+  config.has_snapshots = random.generate_bool(0.3);
   return config;
 }
 

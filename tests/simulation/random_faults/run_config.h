@@ -15,6 +15,8 @@ struct RunConfig {
   std::optional<GuestOptions> standalone_disk;
   // The workload of the VM of a CommandOperator.
   std::optional<GuestOptions> command_operator;
+  // Each of `vms` has a SnapshotOperator.
+  bool has_snapshots = false;
   std::vector<FaultKind> fault_kinds;
   size_t max_concurrent_fault_count = 1;
   Duration max_fault_interval{};

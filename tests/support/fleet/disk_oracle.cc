@@ -36,6 +36,11 @@ Buffer generate_image_data(ByteRange range) {
   return encode_sectors(0, range.offset, std::vector<uint32_t>(range.length / kSectorSize));
 }
 
+uint64_t DiskOracle::generate_instant() {
+  static thread_local uint64_t last_instant = 0;
+  return ++last_instant;
+}
+
 void DiskOracle::record_boot() {
   ++boot_index_;
   acknowledgements_.clear();
@@ -47,10 +52,11 @@ void DiskOracle::record_boot() {
 
 DiskOracle::Request DiskOracle::begin_write(ByteRange range, bool is_discard) {
   Request write{range};
+  const InstantBounds bounds{.earliest = generate_instant()};
   for (uint64_t offset = range.offset; offset < range.end(); offset += kSectorSize) {
     Sector& sector = get_sector(offset);
     write.versions.push_back(sector.versions.size());
-    sector.versions.push_back({.boot_index = boot_index_, .is_zero = is_discard});
+    sector.versions.push_back({.boot_index = boot_index_, .is_zero = is_discard, .write_bounds = bounds});
   }
   return write;
 }
@@ -63,6 +69,7 @@ void DiskOracle::complete_write(const Request& write, bool force_unit_access) {
   for (size_t index = 0; index < write.versions.size(); ++index) {
     Sector& sector = get_sector(write.range.offset + index * kSectorSize);
     sector.acknowledged_version = write.versions[index];
+    sector.versions[write.versions[index]].write_bounds.latest = generate_instant();
     if (force_unit_access) {
       sector.durable_version = write.versions[index];
     } else {
@@ -89,15 +96,56 @@ DiskOracle::Request DiskOracle::begin_read(ByteRange range) {
 Result<> DiskOracle::complete_read(const Request& read, const Buffer& data) {
   for (size_t index = 0; index < read.versions.size(); ++index) {
     const uint64_t offset = read.range.offset + index * kSectorSize;
-    SectorWords words{};
-    std::memcpy(words.data(), data.data() + index * kSectorSize, kSectorSize);
-    const auto version = words == SectorWords{} ? std::nullopt : std::optional(words[kVersionWordIndex]);
-    if (version && words != encode_sector(disk_id_, offset, *version)) {
-      return make_error(ErrorCode::kCorruption,
-                        "read returned bytes that no owner wrote: disk_id={} offset={} header={:x},{:x},{:x}",
-                        disk_id_, offset, words[0], words[1], words[2]);
-    }
+    ASSIGN_OR_RETURN(const auto version, decode_version(offset, data.data() + index * kSectorSize));
     RETURN_IF_ERROR(check_sector(offset, read.versions[index], version));
+  }
+  return {};
+}
+
+Result<std::optional<uint64_t>> DiskOracle::decode_version(uint64_t offset, const std::byte* data) const {
+  SectorWords words{};
+  std::memcpy(words.data(), data, kSectorSize);
+  const auto version = words == SectorWords{} ? std::nullopt : std::optional(words[kVersionWordIndex]);
+  if (version && words != encode_sector(disk_id_, offset, *version)) {
+    return make_error(ErrorCode::kCorruption,
+                      "read returned bytes that no owner wrote: disk_id={} offset={} header={:x},{:x},{:x}",
+                      disk_id_, offset, words[0], words[1], words[2]);
+  }
+  return version;
+}
+
+DiskOracle::Request DiskOracle::begin_snapshot(ByteRange range) {
+  Request snapshot{.range = range, .boot_index = boot_index_};
+  for (uint64_t offset = range.offset; offset < range.end(); offset += kSectorSize) {
+    snapshot.versions.push_back(get_sector(offset).durable_version);
+  }
+  return snapshot;
+}
+
+Result<> DiskOracle::complete_snapshot(const Request& snapshot, const Buffer& data, InstantBounds& bounds) {
+  const uint64_t end_instant = bounds.latest;
+  for (size_t index = 0; index < snapshot.versions.size(); ++index) {
+    const uint64_t offset = snapshot.range.offset + index * kSectorSize;
+    ASSIGN_OR_RETURN(const auto observed, decode_version(offset, data.data() + index * kSectorSize));
+    const std::vector<Version>& versions = get_sector(offset).versions;
+    // Several discards match zeros. The snapshot follows the first, and precedes the write after the last.
+    std::optional<InstantBounds> sector_bounds;
+    for (size_t number = snapshot.versions[index]; number < versions.size(); ++number) {
+      const Version& version = versions[number];
+      if ((version.is_zero ? !observed : observed == number) && version.write_bounds.earliest < end_instant) {
+        sector_bounds = {.earliest = sector_bounds.value_or(version.write_bounds).earliest};
+      } else if (sector_bounds && version.boot_index == snapshot.boot_index) {
+        sector_bounds->latest = std::min(sector_bounds->latest, version.write_bounds.latest);
+      }
+    }
+    if (!sector_bounds) {
+      return make_error(ErrorCode::kCorruption,
+                        "a snapshot has a wrong version: disk_id={} offset={} version={} durable_version={}",
+                        disk_id_, offset, observed ? std::to_string(*observed) : "zeros",
+                        snapshot.versions[index]);
+    }
+    bounds = {std::max(bounds.earliest, sector_bounds->earliest),
+              std::min(bounds.latest, sector_bounds->latest)};
   }
   return {};
 }

@@ -28,7 +28,17 @@ class DiskOracle {
     ByteRange range;
     // For each sector: the version that a write stores, or the oldest version that a read may return.
     std::vector<uint32_t> versions;
+    // Only for a snapshot.
+    uint32_t boot_index = 0;
   };
+
+  // Bounds of a point in the order of all beginnings and acknowledgements of writes, on all disks.
+  struct InstantBounds {
+    uint64_t earliest = 0;
+    uint64_t latest = UINT64_MAX;
+  };
+  // Returns the present point of that order.
+  static uint64_t generate_instant();
 
   // disk_id is nonzero and unique in the simulation.
   DiskOracle(uint64_t disk_id, bool has_base_image) : disk_id_(disk_id), has_base_image_(has_base_image) {}
@@ -48,6 +58,12 @@ class DiskOracle {
   Result<> complete_read(const Request& read, const Buffer& data);
   Result<> complete_block_status(const Request& read, const std::vector<Extent>& extents);
 
+  // Like begin_read, for a snapshot that may follow a crash.
+  Request begin_snapshot(ByteRange range);
+  // Fails if `data` lacks a flushed write, or has one that began after bounds.latest. Narrows `bounds` to the
+  // instants at which the disk can have had `data`, which is meaningful only if it is from the same boot.
+  Result<> complete_snapshot(const Request& snapshot, const Buffer& data, InstantBounds& bounds);
+
   // Returns bytes that occur only in the latest write of the sector at `offset`.
   std::string get_sector_pattern(uint64_t offset);
 
@@ -57,6 +73,7 @@ class DiskOracle {
     bool is_zero = false;
     // A read after a later boot returned other contents.
     bool is_excluded = false;
+    InstantBounds write_bounds{};
   };
 
   struct Sector {
@@ -67,6 +84,8 @@ class DiskOracle {
   };
 
   Sector& get_sector(uint64_t offset);
+  // Returns nullopt for zeros.
+  Result<std::optional<uint64_t>> decode_version(uint64_t offset, const std::byte* data) const;
   // observed_version is nullopt for zeros.
   Result<> check_sector(uint64_t offset, uint32_t oldest_version, std::optional<uint64_t> observed_version);
 

@@ -150,6 +150,12 @@ Task<Result<v1::StorageVerification>> compare_all_replicas(Fleet& fleet) {
 }
 
 Task<Result<>> delete_everything(Fleet& fleet) {
+  CO_ASSIGN_OR_RETURN(const auto snapshots, co_await retry_until_success([&] {
+                        return fleet.call_api<v1::SnapshotList>("ListSnapshots");
+                      }));
+  for (const v1::Snapshot& snapshot : snapshots.snapshots()) {
+    CO_RETURN_IF_ERROR(co_await run_command(fleet, "DeleteSnapshot", snapshot.name()));
+  }
   for (const auto& [name, vm] : fleet.vms) {
     CO_RETURN_IF_ERROR(co_await run_command(fleet, "DeleteVm", name));
   }
