@@ -84,14 +84,25 @@ Result<LogId> LogManager::allocate_log(stored::Log prototype, LogId colocated_lo
 }
 
 Result<stored::Volume> LogManager::allocate_volume(const stored::Log& prototype, uint64_t size,
-                                                   uint64_t segment_size, uint64_t max_log_count) {
+                                                   uint64_t segment_size, uint64_t max_log_count,
+                                                   const stored::Volume& predecessor) {
+  const auto select_colocated_log = [&](int index) {
+    if (index >= predecessor.log_ids_size()) {
+      return LogId();
+    }
+    const Log& log = inventory_.logs.at(LogId(predecessor.log_ids(index)));
+    const auto is_filling = [this](ServerId id) {
+      return needs_shedding(inventory_, inventory_.servers.at(id));
+    };
+    return std::ranges::any_of(list_member_ids(log.record), is_filling) ? LogId() : log.get_id();
+  };
   stored::Volume volume;
   volume.set_id(context_.generate_id());
   volume.set_size(size);
   volume.set_segment_size(segment_size);
   for (int index = 0; index < count_volume_logs(size, segment_size, max_log_count); ++index) {
     // Only the first allocation can fail, because the servers' states do not change in between.
-    ASSIGN_OR_RETURN(const LogId log_id, allocate_log(prototype));
+    ASSIGN_OR_RETURN(const LogId log_id, allocate_log(prototype, select_colocated_log(index)));
     volume.add_log_ids(log_id);
   }
   return volume;

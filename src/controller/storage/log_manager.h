@@ -17,8 +17,10 @@ class LogManager {
   // Adds a log with the `parent` field of `prototype`. It uses the servers and shards of colocated_log_id
   // if that is not 0 and they are all in service.
   Result<LogId> allocate_log(stored::Log prototype, LogId colocated_log_id = LogId());
+  // Each log is colocated with the log of `predecessor` that has its index, unless a server of that is
+  // filling. A disk then depends on no more servers for having snapshots.
   Result<stored::Volume> allocate_volume(const stored::Log& prototype, uint64_t size, uint64_t segment_size,
-                                         uint64_t max_log_count);
+                                         uint64_t max_log_count, const stored::Volume& predecessor = {});
   // Creates the replicas of those logs that have none yet.
   Task<Result<>> create_logs(std::vector<LogId> log_ids);
 

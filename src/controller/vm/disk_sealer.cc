@@ -73,9 +73,9 @@ Task<Result<>> DiskSealer::create_next_volumes(const std::vector<std::string>& d
     stored::Log prototype;
     prototype.set_disk(name);
     const stored::Volume& current = disk.record.volume();
-    CO_ASSIGN_OR_RETURN(
-        stored::Volume next,
-        logs_.allocate_volume(prototype, current.size(), current.segment_size(), wire::kMaxLogsPerDisk));
+    CO_ASSIGN_OR_RETURN(stored::Volume next,
+                        logs_.allocate_volume(prototype, current.size(), current.segment_size(),
+                                              wire::kMaxLogsPerDisk, current));
     std::ranges::copy(decode_ids<LogId>(next.log_ids()), std::back_inserter(log_ids));
     *inventory_.edit_record(disk)->mutable_next_volume() = std::move(next);
   }

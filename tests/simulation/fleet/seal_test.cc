@@ -236,6 +236,22 @@ TEST(SealFleetTest, PauseOfAHandoffDoesNotDependOnTheLayers) {
   EXPECT_OK(fleet.get_verdict());
 }
 
+TEST(SealFleetTest, DiskDependsOnNoMoreServersForItsSnapshots) {
+  SealFleet fleet(kIdleGuest, {.controller_count = 1, .storage = {.server_count = 9}});
+  for (int index = 0; index < 4; ++index) {
+    ASSERT_OK(fleet.run(fleet.start_snapshot().wait()));
+  }
+
+  ASSERT_OK_AND_ASSIGN(const auto disk, fleet.run(fleet.call_with_name<v1::Disk>(
+                                            "GetDisk", Fleet::get_disk_name(fleet.vm, 0))));
+  const wire::DiskLayout& layout = disk.layout().disks(0);
+  ASSERT_EQ(layout.layers_size(), 4);
+  for (const wire::VolumeLayout& layer : layout.layers()) {
+    EXPECT_EQ(layer.logs(0).membership().ShortDebugString(),
+              layout.overlay().logs(0).membership().ShortDebugString());
+  }
+}
+
 class StandaloneSealTest : public testing::Test, protected TestFleet {
  protected:
   StandaloneSealTest() : TestFleet({.controller_count = 1, .has_launchers = true}) {
