@@ -112,8 +112,9 @@ TEST_P(FleetMutationTest, OracleDetectsTheRemovedGuard) {
   const ScopedGuardRemoval removal(GetParam().guard_name);
   EXPECT_TRUE(find_violation([](uint64_t seed) {
     RunConfig config = generate_config_with_faults(seed, GetParam().fault_names);
-    // Its violations do not concern these guards.
+    // Their violations do not concern these guards.
     config.command_operator.reset();
+    config.has_snapshots = false;
     config.max_concurrent_fault_count = 3;
     return config;
   }));
