@@ -48,6 +48,6 @@ Failures and wrong guesses:
 - **`virsh` never returned** when the guest resumed at the deadline while the source's libvirtd was frozen. The backtrace ended in
   `qemuDomainObjWait` with the migration cancelled; we infer that it waits for a stop that it has already seen. A second, short stop ends the job.
 - **We first supported `--suspend` and paused domains**, by taking libvirt's reset of the migration capabilities as its consent. libvirt then ends
-  the source without waiting, and a storage stall of 1 s lost the guest in 2 of 2 runs. They are now refused.
+  the source without waiting, and a storage stall of 1 s lost the guest in 2 of 2 runs. They were refused until [the gate could hold them](external-management.md#paused-domains).
 - **An old definition on the destination** became the domain's own without `--persistent`, and a later restart booted an outdated disk. It is
   now replaced first. Removing it instead left a domain that went there and back without any definition.

@@ -149,6 +149,8 @@ def test_a_domain_that_returns_at_once_can_start_a_block_job(cluster, scratch_di
 
 def test_a_generated_domain_migrates_with_its_write_cache_mode(cluster):
     guest = GeneratedVirshGuest(cluster, write_through=1)
+    assert "--suspend are refused" in guest.run_migrate("--p2p", "--suspend", exit_code=1)
+    guest.assert_runs_on_source()
     guest.migrate_with_virsh("--p2p")
     blocks = guest.source.run_virsh("qemu-monitor-command", "--hmp", guest.get_domain_name(), "info block")
     assert blocks.stdout.count("writethrough") == 1

@@ -75,6 +75,8 @@ class QemuVm : public hypervisor::VirtualMachine {
   virtual bool can_interrupt_requests() const { return true; }
   // After an adoption, it precedes each step that can make QEMU reactivate the disks of a stopped guest.
   virtual Task<> prepare_disk_activation() { co_return; }
+  // Returns once libvirt has ended its side of an incoming external migration.
+  virtual Task<> wait_for_incoming_job() { co_return; }
 
  private:
   static constexpr Duration kStatusPollInterval = 1ms;
@@ -202,7 +204,7 @@ class QemuVm : public hypervisor::VirtualMachine {
   bool is_detached_ = false;
   // Set by delay_destruction.
   bool is_handed_off_ = false;
-  // Ends an outgoing migration. It continues if resume times out.
+  // Restores the run state after a migration. It continues if resume times out.
   TaskScope abort_;
   TaskScope tasks_;
 };

@@ -30,6 +30,10 @@ Task<Result<>> QemuVm::initialize_incoming() {
     CO_RETURN_IF_ERROR(co_await close_gate());
   }
   if (config_.external_start && co_await config_.external_start->process_started.wait()) {
+    if (!config_.spec.qemu().has_domain()) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "a paused guest and --suspend are refused, unless the VM is an adopted domain");
+    }
     CO_RETURN_IF_ERROR(co_await gate_->block_device_queries(monitor_));
   }
   co_return {};
@@ -115,7 +119,16 @@ Task<Result<>> QemuVm::check_responsive() {
 
 Task<Result<>> QemuVm::resume_incoming() {
   CO_RETURN_IF_ERROR(co_await (config_.external_start ? resume_external_incoming() : run_command("cont")));
-  CO_RETURN_IF_ERROR(co_await restore_pause());
+  if (config_.external_start && is_paused_by_client_) {
+    // A libvirtd that restarts before the end of its job kills a guest that does not run.
+    abort_.spawn([this]() -> Task<> {
+      co_await wait_for_incoming_job();
+      std::ignore = co_await restore_pause();
+      notify_state_observer();
+    });
+  } else {
+    CO_RETURN_IF_ERROR(co_await restore_pause());
+  }
   needs_cont_ = false;
   response_probe_.start();
   tasks_.spawn(watch_guest());

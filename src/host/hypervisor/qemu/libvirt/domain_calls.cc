@@ -61,6 +61,24 @@ Result<> change_medium(const DomainHandle& domain, unsigned scope, const DomainD
                             "change the medium");
 }
 
+Result<bool> has_job(Session& session, const std::string& uuid, int expected_operation) {
+  ASSIGN_OR_RETURN(const auto domain, session.find_domain(uuid));
+  int job_type = VIR_DOMAIN_JOB_NONE;
+  virTypedParameterPtr parameters = nullptr;
+  int parameter_count = 0;
+  const Result<> read =
+      check_libvirt_call(virDomainGetJobStats(domain.get(), &job_type, &parameters, &parameter_count, 0),
+                         "read the domain's job");
+  if (!read && virDomainIsActive(domain.get()) == 0) {
+    return false;
+  }
+  RETURN_IF_ERROR(read);
+  int operation = VIR_DOMAIN_JOB_OPERATION_UNKNOWN;
+  virTypedParamsGetInt(parameters, parameter_count, VIR_DOMAIN_JOB_OPERATION, &operation);
+  virTypedParamsFree(parameters, parameter_count);
+  return operation == expected_operation;
+}
+
 }  // namespace
 
 Result<std::string> find_domain_uuid(Session& session, const std::string& name) {
@@ -124,21 +142,11 @@ Result<DomainState> read_domain(Session& session, const wire::LibvirtDomain& pre
 }
 
 Result<bool> has_snapshot_job(Session& session, const std::string& uuid) {
-  ASSIGN_OR_RETURN(const auto domain, session.find_domain(uuid));
-  int job_type = VIR_DOMAIN_JOB_NONE;
-  virTypedParameterPtr parameters = nullptr;
-  int parameter_count = 0;
-  const Result<> read =
-      check_libvirt_call(virDomainGetJobStats(domain.get(), &job_type, &parameters, &parameter_count, 0),
-                         "read the domain's job");
-  if (!read && virDomainIsActive(domain.get()) == 0) {
-    return false;
-  }
-  RETURN_IF_ERROR(read);
-  int operation = VIR_DOMAIN_JOB_OPERATION_UNKNOWN;
-  virTypedParamsGetInt(parameters, parameter_count, VIR_DOMAIN_JOB_OPERATION, &operation);
-  virTypedParamsFree(parameters, parameter_count);
-  return operation == VIR_DOMAIN_JOB_OPERATION_SNAPSHOT;
+  return has_job(session, uuid, VIR_DOMAIN_JOB_OPERATION_SNAPSHOT);
+}
+
+Result<bool> has_incoming_job(Session& session, const std::string& uuid) {
+  return has_job(session, uuid, VIR_DOMAIN_JOB_OPERATION_MIGRATION_IN);
 }
 
 void update_digest(wire::VmSpec& spec) {

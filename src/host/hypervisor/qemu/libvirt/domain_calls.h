@@ -21,6 +21,8 @@ Result<std::string> find_domain_uuid(Session& session, const std::string& name);
 Result<DomainState> read_domain(Session& session, const wire::LibvirtDomain& previous);
 // Waits for the end of a hot plug or of the start of a block job, like every query of QEMU.
 Result<bool> has_snapshot_job(Session& session, const std::string& uuid);
+// It may also fail because of that job.
+Result<bool> has_incoming_job(Session& session, const std::string& uuid);
 // Changes LibvirtDomain.digest to match the rest of `spec`.
 void update_digest(wire::VmSpec& spec);
 // Fails if the domain has a managed save image. A boot would change the disks and leave that image, which a

@@ -4,6 +4,7 @@
 
 #include "base/common/log.h"
 #include "base/common/names.h"
+#include "base/io/backoff.h"
 #include "base/process/blocking_call.h"
 #include "host/hypervisor/qemu/libvirt/domain_network.h"
 
@@ -15,6 +16,7 @@ using hypervisor::DiskAttachment;
 // libvirt has no event for most changes, and none for the variable store.
 constexpr Duration kRefreshInterval = 1s;
 constexpr Duration kReconnectInterval = 2ms;
+constexpr Duration kMaxJobPollInterval = 100ms;
 constexpr Duration kPauseTimeout = 10s;
 // A failed libvirtd delays the restart of a crashed guest by this much.
 constexpr Duration kExitReasonTimeout = 5s;
@@ -251,6 +253,13 @@ Task<Result<>> DomainVm::resume() {
     start_tracking();
   }
   co_return {};
+}
+
+Task<> DomainVm::wait_for_incoming_job() {
+  for (Backoff backoff(kReconnectInterval, kMaxJobPollInterval);
+       !has_guest_exited_ && (co_await call_libvirt(*client_, has_incoming_job, uuid_)).value_or(true);) {
+    co_await backoff.wait_for_retry();
+  }
 }
 
 // `virsh destroy` stops the VM, whereas a crash restarts it.

@@ -92,6 +92,7 @@ class DomainVm final : public QemuVm {
   Task<> reconnect_unless_running();
   Task<Result<>> reconnect_and_continue();
   Task<> prepare_disk_activation() override;
+  Task<> wait_for_incoming_job() override;
   Task<Result<>> release_domain();
   bool can_interrupt_requests() const override;
   Task<Result<>> renegotiate_export(std::string export_name, GuestDevice device) override;
