@@ -73,6 +73,7 @@ Add each new entry to this index. The grouping is model-labelled.
 - [A host must show that its bridges serve a guest](decisions/guest-network-checks.md)
 - [Running under libvirt](decisions/libvirt.md)
 - [Adopting libvirt domains](decisions/domain-adoption.md)
+- [Domains whose placement belongs to a cloud manager](decisions/external-management.md)
 - [A lock driver that makes libvirt wait for the pin](decisions/libvirt-lock-driver.md)
 - [Block copies and backups through libvirt](decisions/block-copy-and-backup.md)
 
