@@ -18,14 +18,16 @@ from .stub_cluster import CONTROLLER_NAMES, StubCluster, run_stub_cluster
 PHASE_NAMES = ("idle", "wave", "failover", "failover-in-wave")
 # These take long, so they run only on request.
 OPTIONAL_PHASE_NAMES = ("overload-in-wave", "rollout")
-QUERIES = {"cluster_status_seconds": ("cluster", "status"), "vm_list_seconds": ("vm", "list")}
+# `vm show` is the floor of a query: the start of the client, and the wait for the queued commits.
+QUERIES = {"cluster_status_seconds": ("cluster", "status"), "vm_list_seconds": ("vm", "list"),
+           "vm_show_seconds": ("vm", "show", "vm-0")}
 QUERY_INTERVAL_SECONDS = 0.5
 # One interval of the replica scan.
 IDLE_SECONDS = 30
 SETTLING_TIMEOUT_SECONDS = 120
 FAILOVER_DELAY_SECONDS = 2.5
 # One process has the listeners and connections of every stub host and storage shard.
-STUB_DESCRIPTORS_PER_HOST = 6
+STUB_DESCRIPTORS_PER_HOST = 5.2
 
 
 def read_thread_seconds(pid: int) -> dict[str, float]:
@@ -158,8 +160,8 @@ def measure_control_plane(program_directory: Path, stub_program: Path, directory
                           phases: list[str], has_aged_witnesses: bool) -> dict[str, Any]:
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     if STUB_DESCRIPTORS_PER_HOST * host_count > descriptor_limit:
-        sys.exit(f"host_count={host_count} needs {STUB_DESCRIPTORS_PER_HOST * host_count} file descriptors, "
-                 f"but the hard limit is {descriptor_limit}")
+        sys.exit(f"host_count={host_count} needs {STUB_DESCRIPTORS_PER_HOST * host_count:.0f} file "
+                 f"descriptors, but the hard limit is {descriptor_limit}")
     wave_size = host_count // 10
     with run_stub_cluster(program_directory, directory) as cluster:
         cluster.start_stubs(stub_program, f"--hosts={host_count}", f"--servers={max(3, wave_size)}",
