@@ -18,20 +18,19 @@ inline constexpr size_t kMaxPageSize = 128 * kKiB;
 inline constexpr Duration kMaxWaitDuration = 60s;
 
 // Fills one page of `list` from the entries of a map that follow last_key. add_entry(value) appends zero or
-// one message to the list and returns it, or nullptr. Returns the serialized size of those messages.
+// one message to the list and returns it, or nullptr.
 template <typename Map, typename List, typename AddEntry>
-size_t fill_page(const Map& entries, const typename Map::key_type& last_key, List& list, AddEntry add_entry,
-                 size_t max_size = kMaxPageSize) {
+void fill_page(const Map& entries, const typename Map::key_type& last_key, List& list, AddEntry add_entry,
+               size_t max_size = kMaxPageSize) {
   size_t size = 0;
   for (auto entry = entries.upper_bound(last_key); entry != entries.end(); ++entry) {
     const google::protobuf::Message* message = add_entry(entry->second);
     size += message == nullptr ? 0 : message->ByteSizeLong();
     if (size >= max_size) {
       list.set_next_page_token(fmt::format("{}", entry->first));
-      break;
+      return;
     }
   }
-  return size;
 }
 
 // For a list that is sorted by ID: returns the last ID of the previous page, or 0.

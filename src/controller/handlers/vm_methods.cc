@@ -7,8 +7,8 @@ namespace {
 
 // During a wave, each page waits for the commit of the changes that it shows.
 constexpr size_t kMaxVmPageSize = kMiB;
-// Commits and other queries run between the parts of a page.
-constexpr size_t kVmPagePartSize = 32 * kKiB;
+// A commit has dozens of steps, and each can wait for one such part of a page.
+constexpr int kListedVmsPerStep = 64;
 constexpr Duration kPowerButtonTimeout = 20s;
 // Above the timeouts with which the host waits for QEMU.
 constexpr Duration kPowerButtonCallTimeout = 10s;
@@ -35,11 +35,19 @@ Task<Result<v1::VmList>> list_vms(LeadershipTerm& term, const v1::ListRequest& r
   v1::VmList list;
   const auto add_vm = [&](const auto& group) { return &(*list.add_vms() = describe_vm(term, *group)); };
   if (request.host().empty()) {
-    size_t size = fill_page(term.inventory.vms, request.page_token(), list, add_vm, kVmPagePartSize);
-    while (!list.next_page_token().empty() && size + kVmPagePartSize <= kMaxVmPageSize) {
-      co_await sleep_for(0s);
-      const std::string last_name = std::exchange(*list.mutable_next_page_token(), "");
-      size += fill_page(term.inventory.vms, last_name, list, add_vm, kVmPagePartSize);
+    const auto& vms = term.inventory.vms;
+    size_t size = 0;
+    for (auto entry = vms.upper_bound(request.page_token()); entry != vms.end();) {
+      size += add_vm(entry->second)->ByteSizeLong();
+      const std::string name = (entry++)->first;
+      if (size >= kMaxVmPageSize) {
+        list.set_next_page_token(name);
+        break;
+      }
+      if (list.vms_size() % kListedVmsPerStep == 0) {
+        co_await sleep_for(0s);
+        entry = vms.upper_bound(name);
+      }
     }
     co_return std::move(list);
   }
