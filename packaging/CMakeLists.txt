@@ -17,7 +17,7 @@ install(PROGRAMS libvirt/hook DESTINATION /etc/libvirt/hooks/qemu.d RENAME hando
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_DEB_COMPONENT_INSTALL ON)
-set(CPACK_COMPONENTS_ALL Unspecified libvirt)
+set(CPACK_COMPONENTS_ALL Unspecified libvirt openstack)
 set(CPACK_DEBIAN_UNSPECIFIED_PACKAGE_NAME handoff)
 set(CPACK_STRIP_FILES ON)
 set(CPACK_VERBATIM_VARIABLES ON)
@@ -39,4 +39,10 @@ set(CPACK_DEBIAN_LIBVIRT_DESCRIPTION "Connects handoff-host to the system instan
 set(CPACK_DEBIAN_LIBVIRT_PACKAGE_DEPENDS "handoff (= ${PROJECT_VERSION}), libvirt-daemon-system, qemu-system-x86")
 set(CPACK_DEBIAN_LIBVIRT_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/libvirt/postinst
     ${CMAKE_CURRENT_SOURCE_DIR}/libvirt/prerm)
+set(CPACK_DEBIAN_OPENSTACK_DESCRIPTION "The Cinder and Nova drivers, and a command that drains a host through Nova.")
+set(CPACK_DEBIAN_OPENSTACK_PACKAGE_ARCHITECTURE all)
+set(CPACK_DEBIAN_OPENSTACK_PACKAGE_DEPENDS
+    "handoff (= ${PROJECT_VERSION}), python3 (>= 3.11), python3-grpcio, python3-openstacksdk, python3-protobuf")
+# A machine needs only one of the two drivers, or neither.
+set(CPACK_DEBIAN_OPENSTACK_PACKAGE_SUGGESTS "cinder-volume, handoff-libvirt, nova-compute")
 include(CPack)

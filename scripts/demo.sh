@@ -2,7 +2,7 @@
 # Builds, starts a local cluster, drains hosts under verified load, prints the result and stops.
 # With --qemu as the first argument, the VMs are small Linux guests under QEMU. With --debian, they are Debian
 # guests that run PostgreSQL on a private network, which needs root or sudo. With --libvirt, one such guest is a
-# running libvirt domain that handoff adopts.
+# running libvirt domain that handoff adopts. With --openstack, Nova boots and drains small guests on Cinder volumes.
 set -euo pipefail
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
@@ -27,6 +27,12 @@ case ${1:-} in
   --libvirt)
     install_packages tools/debian_demo/libvirt-packages.txt
     run_debian_demo libvirt_demo.py "${@:2}"
+    ;;
+  --openstack)
+    install_packages tools/openstack_demo/packages.txt
+    guest=$(build/bin/handoff-build-guest)
+    run_as_root scripts/run-with-openstack.sh build python3 tools/openstack_demo/openstack_demo.py \
+      --guest "$guest" "${@:2}"
     ;;
   --qemu) exec build/bin/handoff bench run scenarios/qemu-demo.toml "${@:2}" ;;
   *) exec build/bin/handoff bench run scenarios/demo.toml "$@" ;;

@@ -1,0 +1,1 @@
+"""Cinder and Nova drivers for handoff. docs/guides/openstack.md describes them."""
