@@ -134,11 +134,11 @@ class Instance:
         migrations = self._cloud.call_nova("GET", f"/os-migrations?instance_uuid={self.id}")["migrations"]
         return max(migrations, key=lambda migration: int(migration["id"]))
 
-    def wait_for_migration(self, expected_status: str = "completed") -> None:
+    def wait_for_migration(self, *expected_statuses: str) -> None:
         wait_until(lambda: self.get_migration()["status"] in FINAL_MIGRATION_STATUSES,
                    f"the migration of {self.name} has ended")
-        if (migration := self.get_migration())["status"] != expected_status:
-            raise CloudError(f"the migration of {self.name} is not {expected_status}: {migration}")
+        if (migration := self.get_migration())["status"] not in expected_statuses:
+            raise CloudError(f"the status of the migration is not in {expected_statuses}: {migration}")
 
     def list_handoffs(self) -> Any:
         return self._cloud.cluster.run_command("migration", "list", "--vm", self.domain_name)["migrations"]

@@ -53,7 +53,7 @@ def check_instance(instance, host):
 
 def migrate_instance(instance, host):
     instance.start_migration(host)
-    instance.wait_for_migration()
+    instance.wait_for_migration("completed")
     check_instance(instance, host)
 
 
@@ -185,7 +185,8 @@ def test_live_migrations(cloud, instances, count):
 def test_abort_leaves_the_instance_on_its_source(cloud, instance):
     source = instance.get_host()
     instance.call_nova("DELETE", start_slow_migration(cloud, instance, select_other_host(cloud, instance)))
-    instance.wait_for_migration("cancelled")
+    # Nova reports "failed" unless it polls libvirt while the aborted job still exists.
+    instance.wait_for_migration("cancelled", "failed")
     cloud.hosts[source].limit_memory_copy(False)
     check_instance(instance, source)
     assert instance.wait_for_handoffs()[-1]["outcome"] in ("aborted", "cancelled")
@@ -198,7 +199,7 @@ def test_force_complete_pauses_the_guest_and_finishes(cloud, instance):
     wait_until(lambda: "paused" in source.run_virsh("domstate", instance.domain_name),
                "Nova pauses the guest")
     source.limit_memory_copy(False)
-    instance.wait_for_migration()
+    instance.wait_for_migration("completed")
     check_instance(instance, destination)
 
 
@@ -207,7 +208,7 @@ def test_paused_instance_migrates(cloud, instance):
     instance.wait_for_status("PAUSED")
     destination = select_other_host(cloud, instance)
     instance.start_migration(destination)
-    instance.wait_for_migration()
+    instance.wait_for_migration("completed")
     instance.check_location(destination, "PAUSED")
     assert "paused" in cloud.hosts[destination].run_virsh("domstate", instance.domain_name)
     instance.run_action("unpause")
