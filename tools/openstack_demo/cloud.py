@@ -126,13 +126,17 @@ class Instance:
 
         return wait_until(find_server, f"{self.name} is {expected_status}")
 
-    def start_migration(self, host: str | None) -> None:
+    def start_migration(self, host: str) -> None:
+        previous_count = len(self.list_migrations())
         self.run_action("os-migrateLive", {"host": host, "block_migration": "auto"})
+        wait_until(lambda: len(self.list_migrations()) > previous_count, "Nova has recorded the migration")
+
+    def list_migrations(self) -> Any:
+        return self._cloud.call_nova("GET", f"/os-migrations?instance_uuid={self.id}")["migrations"]
 
     def get_migration(self) -> Any:
         """Returns Nova's record of the latest migration or evacuation."""
-        migrations = self._cloud.call_nova("GET", f"/os-migrations?instance_uuid={self.id}")["migrations"]
-        return max(migrations, key=lambda migration: int(migration["id"]))
+        return max(self.list_migrations(), key=lambda migration: int(migration["id"]))
 
     def wait_for_migration(self, *expected_statuses: str) -> None:
         wait_until(lambda: self.get_migration()["status"] in FINAL_MIGRATION_STATUSES,

@@ -7,6 +7,7 @@ import argparse
 import sys
 import time
 from collections import Counter
+from datetime import UTC, datetime, timedelta
 from typing import Any
 
 import openstack
@@ -16,9 +17,11 @@ API_VERSION = "2.68"
 DISABLED_REASON = "handoff-openstack-drain"
 POLL_INTERVAL_SECONDS = 1
 MOVABLE_STATUSES = ("ACTIVE", "PAUSED")
-# A reboot of the host does not affect these.
-STOPPED_STATUSES = ("SHUTOFF", "SUSPENDED", "SHELVED", "SOFT_DELETED")
+# Nova's numbers for running and paused.
+LIVE_POWER_STATES = (1, 3)
 FINAL_MIGRATION_STATUSES = ("completed", "error", "failed", "cancelled")
+# The record of a migration whose host has crashed never becomes final.
+MAX_MIGRATION_IDLE_TIME = timedelta(minutes=10)
 
 
 class DrainError(Exception):
@@ -52,7 +55,8 @@ class ComputeHost:
 
     def has_active_migration(self) -> bool:
         """Nova cleans up the source after it has recorded an instance's new host. This includes arrivals."""
-        query = {"host": self.name, "migration_type": "live-migration"}
+        query = {"host": self.name, "migration_type": "live-migration",
+                 "changes-since": (datetime.now(UTC) - MAX_MIGRATION_IDLE_TIME).isoformat(timespec="seconds")}
         return any(migration["status"] not in FINAL_MIGRATION_STATUSES
                    for migration in self.call_nova("GET", "/os-migrations", params=query)["migrations"])
 
@@ -75,8 +79,8 @@ def drain_host(host: ComputeHost, max_concurrent: int, max_attempts: int, timeou
     while True:
         servers = host.list_servers()
         busy = [server for server in servers if server["OS-EXT-STS:task_state"]]
-        running = [server for server in servers
-                   if server not in busy and server["status"] not in STOPPED_STATUSES]
+        running = [server for server in servers if server not in busy and (
+            server["status"] in MOVABLE_STATUSES or server["OS-EXT-STS:power_state"] in LIVE_POWER_STATES)]
         movable = [server for server in running
                    if server["status"] in MOVABLE_STATUSES and attempt_counts[server["id"]] < max_attempts]
         if not (busy or movable or host.has_active_migration()):

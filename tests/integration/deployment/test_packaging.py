@@ -23,6 +23,10 @@ def test_the_unpacked_package_drains_a_host(make_cluster, scratch_directory, tmp
     hook = (tmp_path / "root/etc/libvirt/hooks/qemu.d/handoff").read_text()
     assert (tmp_path / "root/usr/bin" / re.search(r"exec (\S+)", hook)[1]).exists()
     assert (tmp_path / "root/usr/lib/x86_64-linux-gnu/libvirt/lock-driver/handoff.so").exists()
+    [package] = scratch_directory.glob("handoff-openstack_*_all.deb")
+    run_program("dpkg-deb", "--extract", package, tmp_path / "drivers")
+    # The test of the drivers uses the second tree.
+    run_program("diff", "--recursive", tmp_path / "drivers/usr", BUILD_DIRECTORY / "openstack")
 
     cluster = make_cluster(program_directory=tmp_path / "root/usr/bin").start()
     with run_verified_load(cluster, ["host-0"] * 2):

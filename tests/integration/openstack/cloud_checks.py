@@ -298,7 +298,7 @@ def test_unsupported_operations_leave_the_instance_running(cloud, instance):
     instance.wait_for_status("ACTIVE")
     with pytest.raises(CloudError, match="rescue"):
         instance.run_action("rescue", {})
-    with pytest.raises(CloudError, match="externally managed|external"):
+    with pytest.raises(CloudError, match="externally managed"):
         cloud.cluster.run_command("vm", "migrate", instance.domain_name)
     check_instance(instance, host)
 
