@@ -75,6 +75,7 @@ Add each new entry to this index. The grouping is model-labelled.
 - [Adopting libvirt domains](decisions/domain-adoption.md)
 - [Domains whose placement belongs to a cloud manager](decisions/external-management.md)
 - [A lock driver that makes libvirt wait for the pin](decisions/libvirt-lock-driver.md)
+- [OpenStack without a patch](decisions/openstack.md)
 - [Block copies and backups through libvirt](decisions/block-copy-and-backup.md)
 
 ### Storage and repair
