@@ -5,7 +5,8 @@ set -euo pipefail
 
 output_directory=${XDG_CACHE_HOME:-$HOME/.cache}/handoff/openstack
 packages=(python3-{keystone,placement,glance,nova,cinder,neutron} {nova,cinder,glance,neutron}-common
-  python3-{libvirt,pymysql,openstackclient} uwsgi-core uwsgi-plugin-python3 mariadb-server rabbitmq-server)
+  python3-{libvirt,openstacksdk,pymysql} uwsgi-{core,plugin-python3} mariadb-server rabbitmq-server
+  genisoimage openssh-{client,server,sftp-server})
 
 unpack_packages() {
   echo "Unpacking OpenStack in $PWD"

@@ -32,4 +32,6 @@ its port from the bridge. Unpacking took 43 s. With the databases on tmpfs and c
 | A service is ready when its process runs or its record exists. | A call is lost until the service has declared its queue. The harness waits for the queue's consumer. |
 | The latest migration record belongs to the request that has just returned. | The conductor creates it later, so a test saw the previous one's outcome. |
 | An aborted migration is `cancelled`. | Nova reports `failed` if libvirt's job has ended before its next poll. |
+| Nova's downtime steps are harmless, because `handoff-host` replaces the limit every 100 ms. | Nova sets 50 ms when it first sees the job. A small guest's first pass ended before the replacement, QEMU 7.2 began a second pass, and the guard of the single pass aborted the migration. The driver now omits Nova's steps. |
+| Separate namespaces make concurrent clouds independent. | MariaDB names temporary tables in `/tmp` by PID, and two instances had the same one. |
 | Glance keeps its files under `state_path`. | Two stores default to `/var/lib/glance`, outside the private mounts. |

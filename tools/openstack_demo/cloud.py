@@ -43,11 +43,15 @@ class Cloud:
                    "Cinder has a pool")
 
     def start_compute_service(self, name: str) -> None:
+        def is_host_up() -> bool:
+            hosts = self.cluster.run_command("host", "list")["hosts"]
+            is_listed = any(host["name"] == name and host["state"] == "up" for host in hosts)
+            return is_listed and bool(self.cluster.run_command("host", "show", name)["is_fresh"])
+
+        wait_until(lambda: not has_consumer(f"compute.{name}"), "the previous nova-compute is disconnected")
         self.hosts[name].start_nova()
         self.hosts[name].nova.wait_until_ready(lambda: has_consumer(f"compute.{name}"))
-        wait_until(lambda: any(host["name"] == name and host["state"] == "up"
-                               for host in self.cluster.run_command("host", "list")["hosts"]),
-                   f"{name} is up")
+        wait_until(is_host_up, f"{name} is up")
 
     def get_compute_service(self, name: str) -> Any:
         return self.call_nova("GET", f"/os-services?binary=nova-compute&host={name}")["services"][0]
@@ -92,13 +96,13 @@ class Instance:
     """The guest of handoff-build-guest, which compares each block that it reads with what it has written."""
 
     def __init__(self, cloud: Cloud, name: str, host: str, volume_id: str | None = None,
-                 flavor: str = "small") -> None:
-        """Boots from the volume, or from a new one with the guest's image."""
+                 **fields: object) -> None:
+        """Boots from the volume, or from a new one with the guest's image. `fields` are the server's."""
         self._cloud = cloud
         self.name = name
         self.volume_id = volume_id or cloud.create_volume(imageRef=cloud.image_id)
         self.id = cloud.call_nova("POST", "/servers", {"server": {
-            "name": name, "flavorRef": flavor, "networks": "none", "host": host,
+            "name": name, "flavorRef": "small", "networks": "none", "host": host, **fields,
             "block_device_mapping_v2": [{"boot_index": 0, "uuid": self.volume_id, "source_type": "volume",
                                          "destination_type": "volume"}]}})["server"]["id"]
         self.domain_name = self.wait_for_status("ACTIVE")["OS-EXT-SRV-ATTR:instance_name"]

@@ -50,10 +50,12 @@ class Cluster:
         for index, name in enumerate(STORAGE_NAMES):
             Daemon(self.directory, name, "handoff-storage", f"--failure-domain={name}",
                    *self.list_daemon_options("storage", name, f"{CONTROL_ADDRESS}:{7410 + index}"))
-        Daemon(self.directory, "controller-0", "handoff-controller", f"--api-listen={CONTROL_ADDRESS}:7400",
-               f"--etcd-endpoints={CONTROL_ADDRESS}:2379",
-               *self.list_daemon_options("controller", "controller-0", f"{CONTROL_ADDRESS}:7401")
-               ).wait_for_port(7400)
+        controller = Daemon(
+            self.directory, "controller-0", "handoff-controller", f"--api-listen={CONTROL_ADDRESS}:7400",
+            f"--etcd-endpoints={CONTROL_ADDRESS}:2379",
+            *self.list_daemon_options("controller", "controller-0", f"{CONTROL_ADDRESS}:7401"))
+        # Cinder would otherwise keep a capacity of 0 for a minute.
+        controller.wait_until_ready(lambda: "the catalog is writable" in controller.read_log())
 
 
 class Host:
@@ -92,10 +94,15 @@ class Host:
         self._machine.wait_until_ready((self.directory / "run/libvirt/libvirt-sock").exists)
         pid = self._machine.process.pid
         self._init_pid = int(Path(f"/proc/{pid}/task/{pid}/children").read_text())
+        with open(f"/proc/{self._init_pid}/root/etc/hosts", "a") as file:
+            file.writelines(f"{address} {name}\n" for name, address in HOST_ADDRESSES.items())
         self._start_daemon("relay", "socat", "TCP-LISTEN:16509,fork,reuseaddr,nodelay",
                            "UNIX-CONNECT:/run/libvirt/libvirt-sock")
+        (self.directory / "run/sshd").mkdir()
+        self._start_daemon("sshd", "/usr/sbin/sshd", "-De", "-f/dev/null", "-h/etc/root/.ssh/id_ed25519",
+                           "-oSubsystem=sftp internal-sftp", "-oPasswordAuthentication=no")
         self._start_daemon("handoff", "handoff-host", "--socket-dir=/run/handoff", "--cache-size=256MiB",
-                           "--libvirt-uri=qemu:///system", "--qemu-user=libvirt-qemu",
+                           "--libvirt-uri=qemu:///system", "--qemu-user=libvirt-qemu", "--hang-timeout=60s",
                            *self._cluster.list_daemon_options("host", self.name, f"{self.address}:7403"))
 
     def start_nova(self) -> None:

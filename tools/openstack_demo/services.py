@@ -15,7 +15,7 @@ CREDENTIALS = {"auth_url": f"http://{CONTROL_ADDRESS}:5000/v3", "username": "adm
                "project_name": "admin", "user_domain_id": "default", "project_domain_id": "default"}
 ENDPOINTS = {"identity": "5000/v3", "placement": "8778", "image": "9292", "network": "9696",
              "volumev3": "8776/v3", "compute": "8774/v2.1"}
-API_VERSIONS = {"compute": "compute 2.88", "volumev3": "volume 3.67"}
+API_VERSIONS = {"compute": "compute 2.93", "volumev3": "volume 3.67"}
 DATABASES = ["keystone", "placement", "glance", "neutron", "cinder", "nova", "nova_api", "nova_cell0"]
 
 
@@ -107,7 +107,9 @@ class Services:
                       "/usr/lib/rabbitmq/bin/rabbitmq-server")
 
     def _start_database(self) -> None:
-        options = ["--no-defaults", "--user=root", "--datadir=/run/mariadb", "--innodb-use-native-aio=0"]
+        # Temporary tables are named by PID, which is not unique outside this namespace.
+        options = ["--no-defaults", "--user=root", "--datadir=/run/mariadb", "--tmpdir=/run",
+                   "--innodb-use-native-aio=0"]
         run_program("mariadb-install-db", *options, "--force", "--auth-root-authentication-method=normal")
         socket_option = "--socket=/run/mariadb/socket"
         database = Daemon(self.directory, "mariadb", "mariadbd", *options, socket_option, "--skip-networking",

@@ -1,7 +1,7 @@
 """Nova's libvirt driver, for instances on handoff disks. Nova places and moves them, and handoff fences them.
 
-Besides the ComputeDriver interface, it depends on VOLUME_DRIVERS, _create_guest and _detach_with_retry.
-A live migration needs no code here: libvirt's hook makes it a handoff.
+Besides the ComputeDriver interface, it depends on VOLUME_DRIVERS and on three private methods.
+libvirt's hook, and not this module, makes a live migration a handoff.
 """
 
 import time
@@ -156,6 +156,16 @@ class HandoffDriver(libvirt_driver.LibvirtDriver):  # type: ignore[misc]
                 self._adopt_domain(instance, disks)
 
         return super()._create_guest(context, xml, instance, power_on, pause, prepare_start)
+
+    def _live_migration_monitor(self, context: Any, instance: Any, guest: Any, dest: str, post_method: Any,
+                                recover_method: Any, block_migration: bool, migrate_data: Any,
+                                *arguments: Any) -> None:
+        # handoff-host sets the limit. It replaces any other after 100 ms, in which QEMU may have acted on it.
+        if "bdms" in migrate_data and any(
+                is_handoff_volume(bdm.connection_info) for bdm in migrate_data.bdms):
+            guest.migrate_configure_max_downtime = lambda milliseconds: None
+        super()._live_migration_monitor(context, instance, guest, dest, post_method, recover_method,
+                                        block_migration, migrate_data, *arguments)
 
     def _detach_with_retry(self, guest: Any, instance_uuid: str, get_device_conf_func: Callable[..., Any],
                            device_name: str) -> None:

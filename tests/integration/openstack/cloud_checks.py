@@ -129,7 +129,8 @@ def test_client_resolves_lost_answers(cloud):
     outcomes = {
         1: [command_pb2.Command(state=command_pb2.COMMAND_STATE_REJECTED)],
         2: [command_pb2.Command(method="CreateDisk"),
-            command_pb2.Command(state=command_pb2.COMMAND_STATE_SUCCEEDED, response=disk.SerializeToString())],
+            command_pb2.Command(state=command_pb2.COMMAND_STATE_SUCCEEDED,
+                                response=disk.SerializeToString())],
         3: [command_pb2.Command(state=command_pb2.COMMAND_STATE_REJECTED, method="CreateDisk",
                                 error_code="no_space", reason="the pool is full")]}
     command_ids = []
@@ -313,7 +314,7 @@ def test_long_local_disks_are_refused(cloud, instance):
     check_instance(instance, host)
     volume_id = cloud.create_volume(imageRef=cloud.image_id)
     with pytest.raises(CloudError, match="cannot have other writable disks"):
-        Instance(cloud, "mixed", host, volume_id, flavor="swap")
+        Instance(cloud, "mixed", host, volume_id, flavorRef="swap")
     [server] = cloud.call_nova("GET", "/servers?name=mixed")["servers"]
     cloud.call_nova("DELETE", f"/servers/{server['id']}")
     cloud.wait_for_status("volume", volume_id, "available")
@@ -351,6 +352,35 @@ def test_long_stopped_instance_changes_volumes_and_hosts(cloud, instance):
     assert instance.wait_for_boot()["recovered_version"] >= synced_version
     assert instance.get_host() != source
     check_instance(instance, instance.get_host())
+
+
+def test_long_cold_migration_and_resize(cloud, instance):
+    cloud.call_nova("POST", "/flavors", {"flavor": {"id": "large", "name": "large", "ram": 192, "vcpus": 1,
+                                                    "disk": 0}})
+    for action, arguments, last_action in [("resize", {"flavorRef": "large"}, "revertResize"),
+                                           ("migrate", None, "confirmResize")]:
+        source = instance.get_host()
+        synced_version = instance.check_progress()["synced_version"]
+        instance.run_action(action, arguments)
+        destination = instance.wait_for_status("VERIFY_RESIZE")["OS-EXT-SRV-ATTR:host"]
+        assert destination != source
+        assert instance.wait_for_boot()["recovered_version"] >= synced_version
+        instance.run_action(last_action)
+        instance.wait_for_status("ACTIVE")
+        if last_action == "revertResize":
+            instance.wait_for_boot()
+        check_instance(instance, source if last_action == "revertResize" else destination)
+
+
+def test_long_config_drive_and_rebuild(cloud):
+    instance = Instance(cloud, "configured", "host-0", config_drive=True)
+    migrate_instance(instance, "host-1")
+    assert "disk.config" in cloud.hosts["host-1"].run_virsh("domblklist", instance.domain_name)
+    instance.run_action("rebuild", {"imageRef": cloud.image_id})
+    assert instance.wait_for_boot()["recovered_version"] == 0
+    check_instance(instance, "host-1")
+    delete_instance(cloud, instance)
+    delete_object(cloud, "volume", instance.volume_id)
 
 
 def test_rollout_drains_through_nova(cloud, instances, tmp_path):
