@@ -1,4 +1,5 @@
 import collections
+import contextlib
 import datetime
 import json
 import signal
@@ -152,6 +153,23 @@ def test_cancel_ends_the_drains_of_an_interrupted_rollout_for_good(cluster, comm
     assert "cancelled" in cluster.expect_error("rollout", "resume", *command.log_arguments)
     assert command.list_hosts() == cluster.list_cordoned_hosts() == []
     assert cluster.run_json("vm", "show", "web")["host"] == "host-0"
+
+
+def test_a_drain_command_outlives_its_runner_and_ends_with_a_cancellation(cluster):
+    drain_command = GatedCommand(cluster)
+    arguments = ["--exec", "false", "--drain-exec", drain_command.text, *drain_command.log_arguments]
+    with start_runner(cluster, "host-0", *arguments):
+        pid = drain_command.wait_for_run("host-0")
+    assert cluster.list_cordoned_hosts() == ["host-0"]
+    with start_runner(cluster, "resume", *drain_command.log_arguments) as runner:
+        wait_for_lease_renewals(cluster)
+        cluster.run_json("rollout", "cancel", *drain_command.log_arguments)
+        runner.communicate()
+    status_path = Path(f"/proc/{pid}/status")
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        assert "zombie" in status_path.read_text()
+    assert drain_command.list_hosts() == ["host-0"]
+    assert cluster.run_json("drain", "list")["drains"] == cluster.list_cordoned_hosts() == []
 
 
 def test_a_host_is_healthy_only_after_the_expected_restart_or_reboot(cluster, command):
