@@ -11,7 +11,6 @@ namespace {
 
 // The length of an NBD request has 32 bits.
 constexpr uint64_t kMaxZeroRequestSize = kGiB;
-constexpr size_t kMaxQueuedWriteCount = 16;
 // QEMU fills the rest of a partly written cluster, which would hide the backing file. With these options the
 // unit of allocation is a subcluster of one sector.
 constexpr std::string_view kSectorAllocationOptions = ",extended_l2=on,cluster_size=16k";
@@ -45,18 +44,21 @@ class Qcow2Sink final : public ImageSink {
   }
 
   Result<> write_data(uint64_t offset, std::string_view data) override {
-    return queue_write({{offset, data.size()}, Buffer::copy_from(data)});
+    return add_path(server_.run_request([&] {
+      return server_.get_device().write(offset, Buffer::copy_from(data), /*force_unit_access=*/false);
+    }));
   }
 
   Result<> write_zeros(ByteRange range) override {
     while (range.length > 0) {
-      RETURN_IF_ERROR(queue_write({take_aligned_prefix(range, kMaxZeroRequestSize), Buffer()}));
+      const ByteRange part = take_aligned_prefix(range, kMaxZeroRequestSize);
+      RETURN_IF_ERROR(add_path(server_.run_request(
+          [&] { return server_.get_device().write_zeroes(part, /*force_unit_access=*/false); })));
     }
     return {};
   }
 
   Result<> commit() override {
-    RETURN_IF_ERROR(send_writes());
     RETURN_IF_ERROR(add_path(server_.run_request([&] { return server_.get_device().flush(); })));
     RETURN_IF_ERROR(add_path(server_.stop_server()));
     if (has_only_changes_) {
@@ -67,30 +69,6 @@ class Qcow2Sink final : public ImageSink {
   }
 
  private:
-  struct Write {
-    ByteRange range;
-    // Empty for zeros.
-    Buffer data;
-  };
-
-  Result<> queue_write(Write write) {
-    writes_.push_back(std::move(write));
-    return writes_.size() < kMaxQueuedWriteCount ? Result<>() : send_writes();
-  }
-
-  Result<> send_writes() {
-    return add_path(server_.run_request([this] {
-      BlockDevice& device = server_.get_device();
-      std::vector<Task<Result<>>> requests;
-      for (Write& write : std::exchange(writes_, {})) {
-        requests.push_back(write.data.empty()
-                               ? device.write_zeroes(write.range, false)
-                               : device.write(write.range.offset, std::move(write.data), false));
-      }
-      return run_all(std::move(requests));
-    }));
-  }
-
   std::string get_descriptor_path() const { return fmt::format("/proc/self/fd/{}", file_->get_descriptor()); }
 
   Result<> add_path(Result<> result) const {
@@ -123,7 +101,6 @@ class Qcow2Sink final : public ImageSink {
   const std::unique_ptr<AtomicFile> file_;
   QemuNbdServer server_;
   const bool has_only_changes_;
-  std::vector<Write> writes_;
 };
 
 }  // namespace
