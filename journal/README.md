@@ -123,6 +123,7 @@ Add each new entry to this index. The grouping is model-labelled.
 - [The history of a VM](decisions/vm-history.md)
 - [Growing a disk](decisions/disk-resize.md)
 - [Imports that are exact or refused](decisions/image-import.md)
+- [Exports of changes, imports of disks, and used bytes](decisions/usage-and-exports.md)
 - [Renewing certificates and logging without blocking](decisions/certificate-renewal.md)
 - [Running local clusters side by side](decisions/local-cluster.md)
 
