@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Times the merge after the deletion of a snapshot, and a flattening, on a local cluster, and checks the data.
+"""Times the merge after a snapshot's deletion, and a flattening, on a local cluster, and checks the data.
 
 It prints one line of JSON for each case, with the seconds of all repetitions.
 """
@@ -93,7 +93,8 @@ def main() -> None:
         try:
             subprocess.run([options.program, "cluster", "up", *cluster, "--hosts", "1"], check=True,
                            capture_output=True)
-            benchmark = Benchmark(options.program, Path(directory, "cluster/config.toml"), options.data_mib * MIB)
+            config_path = Path(directory, "cluster/config.toml")
+            benchmark = Benchmark(options.program, config_path, options.data_mib * MIB)
             cases = {
                 "merge of 32 MiB": lambda: benchmark.time_merge(32, MIB),
                 "merge of 8,192 scattered blocks": lambda: benchmark.time_merge(8192, BLOCK_SIZE),

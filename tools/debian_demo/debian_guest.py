@@ -48,17 +48,22 @@ class DebianGuest:
     def run_shell(self, script: str) -> str:
         return run_program(*self.ssh_command, f"set -e; cd /; {script}").stdout
 
-    def start_load(self, fill_mebibytes: int) -> None:
-        """Waits for the boot, fills memory with a file, and returns once pgbench has committed."""
+    def wait_for_database(self) -> None:
         wait_until(lambda: run_program(*self.ssh_command, "pg_isready", allows_failure=True).returncode == 0,
                    f"PostgreSQL runs on {self.name}")
+
+    def count_transactions(self) -> int:
+        return int(self.run_shell(f"{PSQL} 'select count(*) from pgbench_history'"))
+
+    def start_load(self, fill_mebibytes: int) -> None:
+        """Waits for the boot, fills memory with a file, and returns once pgbench has committed."""
+        self.wait_for_database()
         self._memory_checksum = self.run_shell(
             f"head -c 1M /dev/urandom >/run/seed; yes /run/seed | head -n {fill_mebibytes} |"
             " xargs cat >/dev/shm/fill; cksum /dev/shm/fill")
         self.run_shell("systemd-run --quiet --unit pgbench --uid postgres --remain-after-exit --property"
                        " StandardOutput=file:/run/pgbench.log pgbench --no-vacuum --client 2 --time 86400")
-        wait_until(lambda: int(self.run_shell(f"{PSQL} 'select count(*) from pgbench_history'")) > 100,
-                   f"pgbench runs on {self.name}")
+        wait_until(lambda: self.count_transactions() > 100, f"pgbench runs on {self.name}")
 
     def stop_load(self) -> int:
         """Returns the number of transactions that pgbench saw committed."""
@@ -76,14 +81,20 @@ class DebianGuest:
     def check_memory_and_database(self) -> None:
         if self.run_shell("cksum /dev/shm/fill") != self._memory_checksum:
             raise DemoError(f"the contents of the memory of {self.name} have changed")
-        # The remaining checks read from the disk.
+        if (row_count := self.check_database()) != self._transaction_count:
+            raise DemoError(f"the database of {self.name} is wrong: row_count={row_count}"
+                            f" transaction_count={self._transaction_count}")
+
+    def check_database(self) -> int:
+        """Reads the database from the disk, and returns the number of its transactions."""
+        self.wait_for_database()
         self.run_shell("systemctl stop postgresql@15-main; sync; echo 3 >/proc/sys/vm/drop_caches;"
                        " /usr/lib/postgresql/15/bin/pg_checksums --check /var/lib/postgresql/15/main;"
                        " systemctl start postgresql@15-main;"
                        " runuser -u postgres -- /usr/lib/postgresql/15/bin/pg_amcheck --install-missing")
         *balances, row_count = self.run_shell(f"{PSQL} '{BALANCE_QUERY}'").split("|")
-        if len(set(balances)) != 1 or int(row_count) != self._transaction_count:
-            raise DemoError(f"the database of {self.name} is wrong: balances={balances}"
-                            f" row_count={int(row_count)} transaction_count={self._transaction_count}")
+        if len(set(balances)) != 1:
+            raise DemoError(f"the database of {self.name} is wrong: balances={balances}")
         if errors := re.findall(r".*(?:I/O error|EXT4-fs error|Oops|BUG:).*", self.run_shell("dmesg")):
             raise DemoError(f"the kernel of {self.name} logged {errors}")
+        return int(row_count)

@@ -10,6 +10,7 @@ import os
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -39,14 +40,22 @@ def report_step(text: str) -> None:
     print(text, file=sys.stderr, flush=True)
 
 
-def create_guest(cluster: Cluster, options: argparse.Namespace, index: int) -> DebianGuest:
-    guest = DebianGuest(f"debian-{index}", f"192.168.77.{10 + index}", options.guest / "id_ed25519")
-    cluster.run_command("disk", "create", guest.name, "--size", "3G", "--base", "debian")
+def boot_guest(cluster: Cluster, options: argparse.Namespace, name: str, index: int,
+               host: str) -> DebianGuest:
+    """The VM has the disk of its name."""
+    guest = DebianGuest(name, f"192.168.77.{10 + index}", options.guest / "id_ed25519")
     cluster.run_command(
-        "vm", "create", guest.name, "--host", "host-0", "--disk", guest.name, "--driver", "qemu",
+        "vm", "create", guest.name, "--host", host, "--disk", guest.name, "--driver", "qemu",
         "--vcpus", 2, "--memory", options.memory, "--network", "br0",
         "--kernel", options.guest / "vmlinuz", "--initrd", options.guest / "initrd",
         "--append", f"root=/dev/vda console=ttyS0 net.ifnames=0 no_timer_check address={guest.address}/24")
+    return guest
+
+
+def create_guest(cluster: Cluster, options: argparse.Namespace, index: int) -> DebianGuest:
+    name = f"debian-{index}"
+    cluster.run_command("disk", "create", name, "--size", "3G", "--base", "debian")
+    guest = boot_guest(cluster, options, name, index, "host-0")
     guest.start_load(fill_mebibytes=768)
     return guest
 
@@ -89,12 +98,16 @@ def check_guest(cluster: Cluster, guest: DebianGuest) -> int:
     return transaction_count
 
 
-def run_demo(cluster: Cluster, options: argparse.Namespace) -> dict[str, Any]:
+def start_cluster(cluster: Cluster, options: argparse.Namespace) -> None:
     report_step("Starting a cluster with TLS, and importing the image")
     cluster.run_command("cluster", "up", "--dir", cluster.directory, "--hosts", 3,
                         "--host-option", f"qemu-program={options.qemu}", "--host-option", "qemu-cpu=Westmere",
                         "--host-option", f"qemu-accelerator={options.accelerator}")
     cluster.run_command("image", "import", "debian", options.guest / "root.qcow2")
+
+
+def run_demo(cluster: Cluster, options: argparse.Namespace) -> dict[str, Any]:
+    start_cluster(cluster, options)
     with ThreadPoolExecutor(options.guests) as pool:
         accelerator = "KVM" if options.accelerator == "kvm" else "software emulation"
         report_step(f"Booting {options.guests} guests under {accelerator}, and starting pgbench")
@@ -116,9 +129,8 @@ def print_result(result: dict[str, Any]) -> None:
     print(f"The drain took {result['drain_seconds']} s. Memory, databases and file systems are intact.")
 
 
-def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="scripts/demo.sh --debian",
-                                     description=(__doc__ or "").splitlines()[0])
+def parse_options(mode: str, docstring: str) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog=f"scripts/demo.sh {mode}", description=docstring.split("\n")[0])
     for name in ("--handoff", "--guest"):
         parser.add_argument(name, type=Path, required=True, help=argparse.SUPPRESS)
     parser.add_argument("--qemu", required=True, help="QEMU program (default: QEMU 10 from backports)")
@@ -132,18 +144,25 @@ def parse_options() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def main() -> int:
-    options = parse_options()
+def run_in_cluster(run: Callable[[Cluster, argparse.Namespace], dict[str, Any]],
+                   options: argparse.Namespace) -> dict[str, Any] | None:
+    """Stops the cluster that `run` has started. Returns None after a failure, which it reports."""
     with tempfile.TemporaryDirectory(prefix="handoff-debian-") as directory:
-        cluster = Cluster(options.handoff, Path(directory))
         try:
-            result = run_demo(cluster, options)
+            return run(Cluster(options.handoff, Path(directory)), options)
         except DemoError as error:
             report_step(f"FAILED: {error}")
-            return 1
+            return None
         finally:
             run_program(options.handoff, "cluster", "down", "--dir", directory, "--timeout", 0,
                         allows_failure=True)
+
+
+def main() -> int:
+    options = parse_options("--debian", __doc__ or "")
+    result = run_in_cluster(run_demo, options)
+    if result is None:
+        return 1
     if options.json:
         print(json.dumps(result))
     else:
