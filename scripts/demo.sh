@@ -3,6 +3,7 @@
 # With --qemu as the first argument, the VMs are small Linux guests under QEMU. With --debian, they are Debian
 # guests that run PostgreSQL on a private network, which needs root or sudo. With --libvirt, one such guest is a
 # running libvirt domain that handoff adopts. With --openstack, Nova boots and drains small guests on Cinder volumes.
+# With --snapshots, the Debian guests get snapshots during the drain, whose clones are then checked.
 set -euo pipefail
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
@@ -19,10 +20,12 @@ run_debian_demo() {
 scripts/build.sh
 unset HANDOFF_CONFIG
 case ${1:-} in
-  --debian)
+  --debian | --snapshots)
+    program=demo.py
+    [[ $1 == --debian ]] || program=snapshot_demo.py
     qemu=$(scripts/unpack-qemu10.sh)
     accelerator=$(build/bin/handoff-select-accelerator)
-    run_debian_demo demo.py --qemu "$qemu" --accelerator "$accelerator" "${@:2}"
+    run_debian_demo "$program" --qemu "$qemu" --accelerator "$accelerator" "${@:2}"
     ;;
   --libvirt)
     install_packages tools/debian_demo/libvirt-packages.txt

@@ -291,9 +291,9 @@ Task<Result<>> record_revert(LeadershipTerm& term, const v1::RevertDiskRequest& 
   const auto batch = inventory.begin_batch();
   stored::Log prototype;
   prototype.set_disk(request.name());
-  CO_ASSIGN_OR_RETURN(
-      stored::Volume volume,
-      term.logs.allocate_volume(prototype, size, disk.record.volume().segment_size(), wire::kMaxLogsPerDisk));
+  CO_ASSIGN_OR_RETURN(stored::Volume volume,
+                      term.logs.allocate_volume(prototype, size, disk.record.volume().segment_size(),
+                                                wire::kMaxLogsPerDisk, layer->record.volume()));
   attempt.claim_volume(VolumeId(volume.id()));
   term.logs.delete_disk_logs(disk);
   replace_volume(*inventory.edit_record(disk), std::move(volume), layer->get_id());

@@ -8,11 +8,12 @@
 
 namespace handoff::controller {
 
-// A flattening can give the child another parent.
+// A flattening can give the child another parent, and a forced recovery can truncate either layer.
 Result<> LayerCopier::check_parent_is_unchanged(const Layer& child, LayerId parent_id) const {
-  if (child.record.parent_layer_id() != parent_id) {
+  if (child.record.parent_layer_id() != parent_id || child.record.has_replaced() ||
+      inventory_.layers.at(parent_id).record.has_replaced()) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "the layer got another parent during its merge: layer_id={}", child.get_id());
+                      "the layer or its parent changed during their merge: layer_id={}", child.get_id());
   }
   return {};
 }
@@ -106,6 +107,7 @@ Task<Result<>> LayerCopier::merge_with_parent(Layer& child) {
   } else {
     stored::Layer prototype;
     prototype.set_disk(child.record.disk());
+    *prototype.mutable_volume() = child.record.volume();
     const auto take_volume = [&](Layer& copy) -> Result<> {
       RETURN_IF_ERROR(check_parent_is_unchanged(child, parent_id));
       replace_layer_volume(child, copy.record.volume(), parent_id);

@@ -15,7 +15,8 @@ Task<Result<>> LayerWriter::write_layer(stored::Layer prototype, uint64_t size, 
     log_prototype.set_layer_id(layer_id);
     CO_ASSIGN_OR_RETURN(const LogId writer_log_id, logs_.allocate_log(log_prototype));
     CO_ASSIGN_OR_RETURN(*prototype.mutable_volume(),
-                        logs_.allocate_volume(log_prototype, size, kDiskSegmentSize, wire::kMaxLogsPerDisk));
+                        logs_.allocate_volume(log_prototype, size, kDiskSegmentSize, wire::kMaxLogsPerDisk,
+                                              prototype.volume()));
     prototype.set_id(layer_id);
     prototype.mutable_volume()->set_id(layer_id);
     prototype.set_writer_log_id(writer_log_id);

@@ -13,8 +13,9 @@ class LayerWriter {
   LayerWriter(const TermContext& context, LogManager& logs)
       : context_(context), inventory_(context.inventory), logs_(logs) {}
 
-  // Adds a layer with the fields of `prototype` and the chunks of read_chunk. After a failure, a cancellation
-  // or a failover it has no reference, so the LayerCollector deletes it.
+  // Adds a layer with the fields of `prototype` and the chunks of read_chunk. Its logs are colocated with
+  // those of prototype.volume, if that is set. After a failure, a cancellation or a failover it has no
+  // reference, so the LayerCollector deletes it.
   Task<Result<>> write_layer(stored::Layer prototype, uint64_t size, ChunkSource read_chunk,
                              SealCallback on_sealed);
   // Appends to the logs of a sealed layer. Returns them as a new volume of `size`, which no record has yet.
