@@ -75,7 +75,7 @@ template <typename Id>
 Task<> run_for_each(std::vector<Id> ids, size_t max_concurrency, std::invocable<Id> auto function) {
   Semaphore slots(max_concurrency);
   TaskScope tasks;
-  for (const Id id : ids) {
+  for (const Id& id : ids) {
     Semaphore::Permit slot = co_await slots.acquire();
     tasks.spawn([&function, id, slot = std::move(slot)]() -> Task<> { co_await function(id); });
   }
