@@ -48,6 +48,8 @@ Add each new entry to this index. The grouping is model-labelled.
 - [One model of the device, and overlapping batches](decisions/device-model.md)
 - [Batches on a device whose syncs slow down under load](decisions/saturated-device.md)
 - [What keeps a flush storm from its floor](decisions/storm-limits.md)
+- [Rate limits that cost the pause nothing, and figures for each disk](decisions/disk-limits.md)
+- [Sharing a server's bandwidth and last space between disks](decisions/disk-sharing.md)
 
 ### Cache and NBD
 

@@ -47,6 +47,9 @@ std::string format_number_field(std::string_view path, const Json& number) {
   if (contains("bytes") || (path.ends_with("size") && path != "wave_size")) {
     return format_quantity(value, contains("per_second") ? Unit::kBytesPerSecond : Unit::kBytes);
   }
+  if (path.ends_with("iops")) {
+    return fmt::format("{}", value < 10 ? std::round(10 * value) / 10 : std::round(value));
+  }
   if (path.ends_with("percentage")) {
     return format_quantity(value, Unit::kPercent);
   }
