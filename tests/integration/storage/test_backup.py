@@ -159,3 +159,18 @@ def test_each_disk_of_a_snapshot_is_listed_exported_cloned_and_reverted(cluster,
     assert cluster.run_json("disk", "flatten", "clone")["parent_snapshot"] == ""
     cluster.run_json("disk", "export", "clone", path, "--force")
     assert path.read_bytes() == expected["root"]
+
+
+def test_an_export_to_a_full_file_system_fails_and_leaves_no_file(make_file_system, make_cluster, tmp_path):
+    file_system = make_file_system(tmp_path / "small", size=16 * MIB)
+    cluster = make_cluster().start("--hosts", 1)
+    export = connect_to_export(cluster.attach_new_disk("data"))
+    cluster.run_json("snapshot", "create", "empty", "--disk", "data")
+    write_flushed_data(export, 20 * MIB)
+    cluster.run_json("snapshot", "create", "large", "--disk", "data")
+    path = file_system.path / "large.qcow2"
+    for options in [(), ("--since", "empty")]:
+        error = cluster.run_json("snapshot", "export", "large", path, *options, exit_code=1)["error"]
+        assert error["code"] == "no_space" and str(path) in error["message"]
+        assert [entry.name for entry in file_system.path.iterdir()] == ["lost+found"]
+    cluster.wait_for_success("snapshot", "delete", "large")
