@@ -50,7 +50,8 @@ a write and a zeroing inside one cluster.
 ## Used bytes
 
 Each server already lists the live bytes of its replicas for the scan, so the lists cost nothing more. They are up to 30 s old, which an operator who has just written data would take
-for a bug, so `show` asks one replica of each log, for at most 500 ms. Adding the figures to the reports would make the leader's work grow with the writing disks.
+for a bug, so `show` asks one replica of each log. Its first version waited up to 500 ms, and a simulation test that polls `GetDisk` failed for 23 of 40 seeds:
+a listing waits for a slow device. The query now waits 20 ms, and the refresh continues without it. Adding the figures to the reports would make the leader's work grow with the writing disks.
 
 Each byte counts once: for the disk or snapshot that wrote it. A count of all that a disk can read would bill a base image to each clone.
 

@@ -140,7 +140,7 @@ Result<v1::DiskList> list_disks(LeadershipTerm& term, const v1::ListRequest& req
 
 Task<Result<v1::Disk>> get_disk(LeadershipTerm& term, const v1::NameRequest& request) {
   CO_ASSIGN_OR_RETURN(const Disk* disk, resolve_disk(term.inventory, request.name()));
-  co_await refresh_used_bytes(term.context, list_charged_log_ids(term.inventory, disk->record));
+  co_await term.usage.refresh_for_query(list_charged_log_ids(term.inventory, disk->record));
   CO_ASSIGN_OR_RETURN(disk, resolve_disk(term.inventory, request.name()));
   v1::Disk description = describe_disk(term.inventory, *disk);
   *description.mutable_layout() =

@@ -43,7 +43,7 @@ v1::Snapshot describe_snapshot(const Inventory& inventory, const stored::Snapsho
 
 Task<> refresh_snapshot_usage(LeadershipTerm& term, std::string name) {
   if (const auto snapshot = resolve_snapshot(term.inventory, name)) {
-    co_await refresh_used_bytes(term.context, list_charged_log_ids(term.inventory, (*snapshot)->record));
+    co_await term.usage.refresh_for_query(list_charged_log_ids(term.inventory, (*snapshot)->record));
   }
 }
 

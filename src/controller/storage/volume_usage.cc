@@ -9,7 +9,7 @@
 namespace handoff::controller {
 namespace {
 
-// A silent server must not delay a query noticeably.
+constexpr Duration kMaxUsageQueryDelay = 20ms;
 constexpr Duration kUsageRefreshTimeout = 500ms;
 constexpr size_t kMaxConcurrentUsageRequestCount = 16;
 
@@ -102,6 +102,19 @@ uint64_t sum_used_bytes(const Inventory& inventory, const std::vector<LogId>& lo
 Task<> refresh_used_bytes(const TermContext& context, std::vector<LogId> log_ids) {
   std::ignore = co_await run_with_timeout(fetch_used_bytes(context, std::move(log_ids)), kUsageRefreshTimeout,
                                           "a listing of replicas");
+}
+
+Task<> UsageRefresher::refresh_for_query(std::vector<LogId> log_ids) {
+  if (slots_.get_available_count() == 0) {
+    co_return;
+  }
+  Semaphore::Permit slot = co_await slots_.acquire();
+  const Future<bool> has_ended;
+  tasks_.spawn([this, has_ended, log_ids = std::move(log_ids), slot = std::move(slot)]() -> Task<> {
+    co_await refresh_used_bytes(context_, log_ids);
+    has_ended.set_value(true);
+  });
+  co_await has_ended.wait_until(get_time() + kMaxUsageQueryDelay);
 }
 
 std::optional<uint64_t> compute_max_provisioned_bytes(const TermContext& context) {

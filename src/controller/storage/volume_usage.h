@@ -14,8 +14,24 @@ std::vector<LogId> list_charged_log_ids(const Inventory& inventory, const stored
 
 // As of the last replica scan or refresh_used_bytes.
 uint64_t sum_used_bytes(const Inventory& inventory, const std::vector<LogId>& log_ids);
-// Asks one replica of each log. A log keeps its earlier value if that replica does not answer at once.
+// Asks one replica of each log. A log keeps its earlier value if that replica does not answer in time.
 Task<> refresh_used_bytes(const TermContext& context, std::vector<LogId> log_ids);
+
+// Calls refresh_used_bytes for the queries of clients, whose latency must not depend on storage.
+class UsageRefresher {
+ public:
+  explicit UsageRefresher(const TermContext& context) : context_(context) {}
+
+  // Waits only as long as healthy servers need. A later answer serves the next query.
+  Task<> refresh_for_query(std::vector<LogId> log_ids);
+
+ private:
+  static constexpr uint64_t kMaxRunningRefreshCount = 64;
+
+  const TermContext& context_;
+  Semaphore slots_{kMaxRunningRefreshCount};
+  TaskScope tasks_;
+};
 
 // Returns nullopt without an overcommit limit.
 std::optional<uint64_t> compute_max_provisioned_bytes(const TermContext& context);

@@ -12,6 +12,7 @@
 #include "controller/storage/image_manager.h"
 #include "controller/storage/placement_monitor.h"
 #include "controller/storage/storage_registry.h"
+#include "controller/storage/volume_usage.h"
 #include "controller/vm/command_runner.h"
 #include "controller/vm/deleted_log_cleaner.h"
 #include "controller/vm/disk_resizer.h"
@@ -67,6 +68,7 @@ struct LeadershipTerm {
   LayoutPublisher layout_publisher{context, host_client};
   LogManager logs{context, layout_publisher, [this](LogId log_id) { repair.request_repair(log_id); }};
   ImageManager images{context, logs};
+  UsageRefresher usage{context};
   LayerWriter layer_writer{context, logs};
   LayerCopier layer_copier{context, logs, layer_writer, images.get_export_read_slots()};
   RunLeases run_leases{context};
