@@ -6,7 +6,7 @@ set -euo pipefail
 output_directory=${XDG_CACHE_HOME:-$HOME/.cache}/handoff/openstack
 packages=(python3-{keystone,placement,glance,nova,cinder,neutron} {nova,cinder,glance,neutron}-common
   python3-{libvirt,openstacksdk,pymysql} uwsgi-{core,plugin-python3} mariadb-server rabbitmq-server
-  genisoimage openssh-{client,server,sftp-server})
+  genisoimage iptables openssh-{client,server,sftp-server})
 
 unpack_packages() {
   echo "Unpacking OpenStack in $PWD"
@@ -21,6 +21,7 @@ unpack_packages() {
   rm -r apt
   # The tree overlays /usr, into which the system's /lib points.
   cp --archive --link partial/lib partial/usr
+  ln -s ebtables-nft partial/usr/sbin/ebtables
   # Some packages have test data with syntax errors.
   /usr/bin/python3 -W ignore -m compileall -qq -j 0 -x /tests/ -s partial -p / partial/usr/lib/python3 || true
   mv partial root

@@ -66,6 +66,7 @@ class Host:
         self.address = HOST_ADDRESSES[name]
         self.directory = cluster.directory / name
         self._cluster = cluster
+        self._services = services
         self._nova_config_path = services.write_config(name, ["nova", "nova-compute"],
                                                        host_address=self.address,
                                                        pause_deadline_ms=str(pause_deadline_ms))
@@ -108,6 +109,16 @@ class Host:
     def start_nova(self) -> None:
         self.nova = self._start_daemon("nova", *make_module_command("nova.cmd.compute"), "--config-file",
                                        self._nova_config_path)
+
+    def start_network_agent(self, bridge: str) -> None:
+        """Connects eth1, the uplink of the guests' bridges, to a bridge of the control node."""
+        run_program("ip", "link", "add", f"{self.name}-guests", "up", "master", bridge, "type", "veth",
+                    "peer", "eth1", "netns", self.name)
+        run_program("ip", "-n", self.name, "link", "set", "eth1", "up")
+        command = make_module_command("neutron.cmd.eventlet.plugins.linuxbridge_neutron_agent")
+        config_path = self._services.write_config(self.name, ["neutron", "neutron-agent"])
+        self._start_daemon("neutron", *command, "--config-file", config_path).wait_until_ready(
+            lambda: self._services.call_api("network", "GET", f"/v2.0/agents?host={self.name}")["agents"])
 
     def crash(self) -> None:
         """Kills every process of the host."""

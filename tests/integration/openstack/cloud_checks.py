@@ -6,6 +6,7 @@ Each test leaves every host in service and every instance running. CI omits thos
 import os
 import random
 import statistics
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -13,7 +14,7 @@ from pathlib import Path
 import grpc
 import pytest
 
-from cloud import Cloud, Instance
+from cloud import KERNEL_ARGUMENTS, Cloud, Instance
 from handoff_api.api import command_pb2, volume_pb2
 from handoff_openstack.client import Client, HandoffError
 from processes import CONTROL_ADDRESS, CloudError, run_concurrently, run_program, wait_until
@@ -179,6 +180,7 @@ def test_live_migrations(cloud, instances, count):
 
     handoffs = sum(run_concurrently(*(partial(migrate_repeatedly, instance) for instance in instances)), [])
     assert [handoff["outcome"] for handoff in handoffs if handoff["is_external"]] == ["completed"] * count
+    assert any(cloud.cluster.run_command("host", "stats", host)["warmed_bytes"] for host in cloud.hosts)
     pauses = [handoff["pause_ms"] for handoff in handoffs]
     print(f"migration_count={count} median_pause_ms={statistics.median(pauses)} max_pause_ms={max(pauses)}")
 
@@ -449,6 +451,33 @@ def test_evacuation(cloud, instances, fault):
     cloud.update_compute_service(source.name, forced_down=False)
     check_instances()
     migrate_instance(instances[0], source.name)
+
+
+def test_long_guest_network_follows_migrations(cloud):
+    """Nova boots the guest paused until its port is up, and creates each host's bridge at the last moment."""
+    def answers_ping():
+        return subprocess.run(["ping", "-qc1", "-W1", "192.168.79.10"], capture_output=True).returncode == 0
+
+    run_program("ip", "link", "add", "br1", "up", "type", "bridge")
+    run_program("ip", "address", "add", "192.168.79.1/24", "dev", "br1")
+    run_concurrently(*(partial(host.start_network_agent, "br1") for host in cloud.hosts.values()))
+    call_neutron = partial(cloud.services.call_api, "network", "POST")
+    network_id = call_neutron("/v2.0/networks", {"network": {
+        "provider:network_type": "flat", "provider:physical_network": "guests",
+        "port_security_enabled": False}})["network"]["id"]
+    call_neutron("/v2.0/subnets", {"subnet": {"network_id": network_id, "cidr": "192.168.79.0/24",
+                                              "ip_version": 4, "enable_dhcp": False}})
+    volume_id = cloud.create_volume(imageRef=cloud.image_id)
+    cloud.call_cinder("POST", f"/volumes/{volume_id}/action", {"os-set_image_metadata": {
+        "metadata": {"os_command_line": f"{KERNEL_ARGUMENTS} address=192.168.79.10"}}})
+    instance = Instance(cloud, "connected", "host-0", volume_id,
+                        networks=[{"uuid": network_id, "fixed_ip": "192.168.79.10"}])
+    for host in ("host-1", "host-2", "host-0"):
+        wait_until(answers_ping, "the guest answers")
+        migrate_instance(instance, host)
+    wait_until(answers_ping, "the guest answers")
+    delete_instance(cloud, instance)
+    delete_object(cloud, "volume", volume_id)
 
 
 def test_deletion_leaves_nothing(cloud, instances):
