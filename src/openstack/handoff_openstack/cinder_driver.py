@@ -114,7 +114,7 @@ class HandoffDriver(driver.VolumeDriver):  # type: ignore[misc]
         except HandoffError as error:
             if error.code != "failed_precondition":
                 raise
-            raise exception.VolumeIsBusy(volume_name=f"{volume.name} ({error})") from error
+            raise exception.VolumeIsBusy(message=str(error)) from error
 
     def extend_volume(self, volume: Any, new_size: int) -> None:
         request = volume_pb2.ResizeDiskRequest(name=volume.name, size=new_size * GIB)
