@@ -22,6 +22,8 @@ Task<Result<v1::Vm>> create_adopted_vm(LeadershipTerm& term, const v1::AdoptVmRe
   *creation.mutable_spec() = domain.spec();
   if (request.has_external_management()) {
     *creation.mutable_spec()->mutable_external_management() = request.external_management();
+    // A manager creates and connects bridges as its guests arrive, so no check of them applies.
+    creation.mutable_spec()->mutable_qemu()->clear_network_devices();
   }
   *creation.mutable_disks() = domain.spec().qemu().domain().disks();
   creation.set_host(request.host());

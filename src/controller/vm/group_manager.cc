@@ -328,7 +328,9 @@ Result<> GroupManager::record_domain(Group& group, const wire::VmSpec& reported)
   wire::VmSpec& spec = *record->mutable_vm();
   spec.set_vcpu_count(reported.vcpu_count());
   spec.set_memory_bytes(reported.memory_bytes());
-  *spec.mutable_qemu()->mutable_network_devices() = reported.qemu().network_devices();
+  if (!spec.has_external_management()) {
+    *spec.mutable_qemu()->mutable_network_devices() = reported.qemu().network_devices();
+  }
   *spec.mutable_qemu()->mutable_domain() = reported.qemu().domain();
   return {};
 }

@@ -56,4 +56,12 @@ def test_a_domain_does_not_migrate_to_a_bridge_without_its_uplink(enter_command,
 
     set_uplink("master", "br0")
     guest.assert_runs_on_source()
+    guest.migrate_with_virsh("--p2p", "--persistent")
+
+    # A cloud manager may connect the bridge only after the migration.
+    cluster.run_json("vm", "delete", "linux")
+    cluster.wait_for_success("vm", "adopt", "linux", "--host", "host-1", "--external")
+    guest.source.run_virsh("start", "linux")
+    guest.wait_for_boot()
+    set_uplink("nomaster")
     guest.migrate_with_virsh("--p2p")

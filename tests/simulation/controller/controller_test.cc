@@ -27,18 +27,19 @@ ControllerTest::ControllerTest(FleetOptions options)
       hypervisors[wire::VmSpec::kQemu] = create_idle_hypervisor(guests, name);
       return hypervisors;
     };
-    hosts.emplace_back(simulation, 1,
-                       host::HostOptions{.name = name,
-                                         .platform = options.platform,
-                                         .controller_addresses = controllers.get_addresses(),
-                                         .hook_socket_path = "/" + name + "/hook.sock",
-                                         .cache = {.capacity_bytes = 4 * kMiB},
-                                         .labels = {{"rack", std::to_string(index / 2)}},
-                                         .zone = get_zone_name(index, options.zone_count),
-                                         .vm_memory_capacity_bytes = options.vm_memory_capacities[index],
-                                         .max_vm_count = options.max_vm_count,
-                                         .create_hypervisors = create_hypervisors},
-                       options.host_bytes_per_second);
+    hosts.emplace_back(
+        simulation, 1,
+        host::HostOptions{.name = name,
+                          .platform = options.platform,
+                          .controller_addresses = controllers.get_addresses(),
+                          .hook_socket_path = options.has_hook_sockets ? "/" + name + "/hook.sock" : "",
+                          .cache = {.capacity_bytes = 4 * kMiB},
+                          .labels = {{"rack", std::to_string(index / 2)}},
+                          .zone = get_zone_name(index, options.zone_count),
+                          .vm_memory_capacity_bytes = options.vm_memory_capacities[index],
+                          .max_vm_count = options.max_vm_count,
+                          .create_hypervisors = create_hypervisors},
+        options.host_bytes_per_second);
   }
   simulation.run_for(1500ms);
   if (options.server_count >= wire::kReplicaCount) {

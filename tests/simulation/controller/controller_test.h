@@ -25,6 +25,8 @@ struct FleetOptions {
   uint64_t host_bytes_per_second = 0;
   // Unless it is 0, host i and server i are in "zone-<i % zone_count>".
   size_t zone_count = 0;
+  // Each host serves libvirt's hook on "/<name>/hook.sock".
+  bool has_hook_sockets = false;
 };
 
 // Production controllers, hosts and storage servers. Host i is "host-i" and has the label rack=<i / 2>.

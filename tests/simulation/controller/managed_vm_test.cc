@@ -12,7 +12,7 @@ using testing::HasSubstr;
 
 class ManagedVmTest : public OwnershipTest {
  protected:
-  ManagedVmTest() {
+  ManagedVmTest() : OwnershipTest({.has_hook_sockets = true}) {
     call("CreateDisk", "name: 'data' size: 1048576");
     domain.disk_names = {"data"};
     domain.is_unmanaged = false;

@@ -106,6 +106,9 @@ Task<Result<>> DomainVm::refresh_state() {
   handoff_disks_ = std::move(state.handoff_disks);
   record_error_policies(handoff_disks_);
   refresh_disk_devices();
+  if (spec.has_external_management()) {
+    state.spec.mutable_qemu()->clear_network_devices();
+  }
   co_await refresh_network(*state.spec.mutable_qemu());
   update_digest(state.spec);
   *spec.mutable_qemu()->mutable_network_devices() = state.spec.qemu().network_devices();
