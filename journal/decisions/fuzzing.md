@@ -55,4 +55,4 @@ executions, which is one run of 500 in eleven. Before a release, each target run
 | A second recovery reported a truncated segment after the first had succeeded. | The first start ignored an old header with an oversized list beyond the log's end. The log then grew up to that header, and the second start read its list before it compared its number. | The number is compared first. |
 | A host failed the check `the release omits a record`. | A layout gave sealed positions to a disk that the host was writing, and they raised its read floor. The first guess, a cache update with a position beyond the release's final one, was wrong for this input but has the same effect. | A leader ignores sealed positions, and a destination refuses a release that ends before its read floor. |
 
-The inputs are in `tests/fuzz/regressions`.
+The first input is in `tests/fuzz/regressions`, and `OwnershipHandoffTest` has the other two cases.

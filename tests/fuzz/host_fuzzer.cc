@@ -7,6 +7,7 @@
 #include "host/nbd/client.h"
 #include "host/nbd/uri.h"
 #include "ownership/ownership_group.h"
+#include "protocol/layers.h"
 #include "protocol/methods/host_methods.h"
 #include "protocol/methods/migration_methods.h"
 #include "tests/fuzz/fuzz_input.h"
@@ -98,7 +99,7 @@ class HostFuzzer {
   }
 
   void send_group_request() {
-    switch (input_.consume_index(6)) {
+    switch (input_.consume_index(8)) {
       case 0:
         send_request(wire::kCloseGroup, "group_id: {}", layout_.group_id());
         break;
@@ -109,9 +110,32 @@ class HostFuzzer {
         send_request(wire::kDescribeGroup, "group_id: {}", layout_.group_id());
         send_request(wire::kReadConsole, "group_id: {}", layout_.group_id());
         break;
+      case 6:
+        seal_disk();
+        break;
+      case 7:
+        // Like a merge, it gives the chain a new version.
+        layout_.mutable_disks(0)->set_chain_version(layout_.disks(0).chain_version() + 1);
+        send_request(wire::kUpdateLayout, "layout {{ {} }}", layout_.ShortDebugString());
+        break;
       default:
         send_request(wire::kOpenGroup, "layout {{ {} }} mode: {}", layout_.ShortDebugString(),
                      input_.consume_index(4));
+    }
+  }
+
+  // Unless the host answers, the later requests have the sealing layer.
+  void seal_disk() {
+    wire::DiskLayout& disk = *layout_.mutable_disks(0);
+    if (wire::find_sealing_layer(disk) == nullptr) {
+      (*disk.add_layers() = std::exchange(*disk.mutable_overlay(), storage_.create_volume()))
+          .set_is_sealing(true);
+      std::rotate(disk.mutable_layers()->pointer_begin(), disk.mutable_layers()->pointer_end() - 1,
+                  disk.mutable_layers()->pointer_end());
+    }
+    if (send_request(wire::kSealDisks, "layout {{ {} }}", layout_.ShortDebugString()).has_layout()) {
+      disk.mutable_layers(0)->clear_is_sealing();
+      disk.mutable_layers(0)->add_sealed_positions();
     }
   }
 

@@ -230,6 +230,14 @@ TEST_F(OwnershipHandoffTest, RestartedDestinationCannotReuseItsEpoch) {
                ErrorCode::kStaleEpoch);
 }
 
+TEST_F(OwnershipHandoffTest, SealedPositionsInALayoutDoNotChangeTheRelease) {
+  wire::GroupLayout sealed_layout = layout;
+  sealed_layout.mutable_disks(0)->mutable_overlay()->add_sealed_positions()->set_epoch(1'000);
+  first_host.group->update_layout(sealed_layout);
+  ASSERT_OK_AND_ASSIGN(const auto release, release_group(first_host, second_host));
+  EXPECT_EQ(release.final_positions(1).position().epoch(), release.epoch());
+}
+
 TEST_F(OwnershipHandoffTest, RejectsReleaseThatEndsBeforeTheReadFloor) {
   ASSERT_OK_AND_ASSIGN(const auto release, release_group(first_host, second_host));
   second_host.group->get_disk(0).raise_read_floor(0, {Epoch(release.epoch() + 2), Sequence(1)});
