@@ -103,6 +103,7 @@ Add each new entry to this index. The grouping is model-labelled.
 - [Keeping the catalog available, and continuing it after a loss](decisions/catalog-availability.md)
 - [Trusting the catalog: what was deleted, and the one check that remains](decisions/trusting-the-catalog.md)
 - [A control plane for thousands of hosts](decisions/control-plane-scale.md)
+- [A run queue for reports, and the limits of one thread](decisions/report-queue.md)
 - [Histories in the catalog](decisions/history-in-the-catalog.md)
 - [Commands that take effect after their failure](decisions/command-expiry.md)
 - [A command succeeds, is rejected, or is pending](decisions/command-outcomes.md)
