@@ -29,6 +29,10 @@ Simulated, with 32 requests queued at 10 IOPS. Each row removes one part; with a
 Suspending the limits for the whole memory copy would have needed none of these, but a copy can last minutes. A hypervisor that shows its stop at once is exempt from the second rule,
 because a loaded QEMU often needs 5 ms for an answer.
 
+The simulation missed one case. Stand-in guests at 5 IOPS never migrated: 16 attempts aborted, with pauses of 0.4 to 8.4 s. A stand-in counts the stall before its stop, and a limit causes such stalls.
+Each abort also released a queue whose tokens stayed spent, so the next stall was longer. A released request is now refunded, and a stand-in gets one reply for each operation just before its stop. The same guests then paused for 6 ms.
+Releasing all replies would have put a whole queue of new writes into the final flush.
+
 Real guests with 32 writers, on a machine at a load average of 40 to 50, alternating in pairs:
 
 | Pause, ms | At 20 IOPS | Without a limit |
@@ -50,6 +54,7 @@ The credit does not move. Sending it would add a field to the commit for little 
 | Counters for each disk in every report | Every report changes, so the leader's work grows with the fleet's disks. Not built. |
 | Hosts measure while `disk top` asks | One call for each host, and nothing otherwise. The percentiles are those of the interval. |
 
-A host counts into one histogram for each operation, and into three counters for each disk. Only the 32 busiest disks of a shard get series, chosen at the scrape.
+A host counts into one histogram for each operation, and into three counters for each disk. Only the 32 busiest disks of a shard get series, chosen at the scrape, and only above a floor:
+metrics had never named a healthy VM, and most disks need no series.
 
 A limit's delay was first meant to be a cause in `vm history`. A guest at its limit would then have put a wait into every report, and hidden the longest real one, so it is left out.

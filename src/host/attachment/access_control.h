@@ -5,6 +5,7 @@
 #include <list>
 #include <memory>
 #include <numeric>
+#include <set>
 #include <type_traits>
 
 #include "base/common/scope_exit.h"
@@ -69,10 +70,28 @@ class AccessControl {
   bool are_rate_limits_suspended() const {
     return mode_ == AccessMode::kHeld || limit_suspension_.use_count() > 1;
   }
-  void release_limited_replies() { limited_replies_released_.notify_all(); }
+  void release_limited_replies() {
+    for (DelayedReply& reply : delayed_replies_) {
+      reply.released.notify_all();
+    }
+  }
+  // Releases one for each operation, which ends the stalls that the limits cause. Returns false without any.
+  bool release_oldest_limited_replies() {
+    std::set<std::string_view> operations;
+    for (DelayedReply& reply : delayed_replies_) {
+      if (operations.insert(reply.operation).second) {
+        reply.released.notify_all();
+      }
+    }
+    return !operations.empty();
+  }
   // Delays the reply to a request that has succeeded. Like any other, it then needs a valid lease.
   Task<Result<>> delay_reply(size_t disk_index, RequestType type, TimePoint reply_time) {
-    co_await limited_replies_released_.wait_until(reply_time);
+    {
+      const auto reply = delayed_replies_.emplace(delayed_replies_.end(), type.name);
+      const ScopeExit erase_reply([&] { delayed_replies_.erase(reply); });
+      co_await reply->released.wait_until(reply_time);
+    }
     if (mode_ != AccessMode::kOwner || disks_->get_ownership().can_serve()) {
       co_return {};
     }
@@ -213,6 +232,13 @@ class AccessControl {
     SmallReadTotals small_reads;
   };
 
+  struct DelayedReply {
+    explicit DelayedReply(std::string_view name) : operation(name) {}
+
+    std::string_view operation;
+    Condition released;
+  };
+
   // Succeeds if the disks have been replaced meanwhile.
   Task<Result<>> wait_for_lease(RequestTimer::Request& request) const {
     request.begin_wait(wire::IO_WAIT_CAUSE_LEASE);
@@ -248,7 +274,8 @@ class AccessControl {
   Condition mode_changed_;
   // Each suspension is a copy.
   const std::shared_ptr<const void> limit_suspension_ = std::make_shared<bool>();
-  Condition limited_replies_released_;
+  // From oldest to newest.
+  std::list<DelayedReply> delayed_replies_;
   Future<bool> first_request_held_;
   Condition requests_ended_;
 };

@@ -53,22 +53,34 @@ void DiskLimiter::add_bucket(const wire::DiskRateKind& kind, double rate, double
 }
 
 TimePoint DiskLimiter::charge_request(RequestKind kind, uint64_t size, Duration latency) {
-  const bool is_read = kind == RequestKind::kRead;
   mean_cost_.latency += (latency - mean_cost_.latency) / kCostAverageDivisor;
   mean_cost_.written_bytes +=
-      (static_cast<double>(is_read ? 0 : size) - mean_cost_.written_bytes) / kCostAverageDivisor;
+      (static_cast<double>(kind == RequestKind::kRead ? 0 : size) - mean_cost_.written_bytes) /
+      kCostAverageDivisor;
   const TimePoint now = get_time();
   TimePoint reply_time = now;
   for (Bucket& bucket : buckets_) {
-    const uint64_t count = bucket.kind.counts_bytes ? size : 1;
-    if (count > 0 && (is_read ? bucket.kind.counts_reads : bucket.kind.counts_writes)) {
-      reply_time = std::max(reply_time, bucket.tokens.reserve_tokens(static_cast<double>(count), now));
+    if (const double count = bucket.count_tokens(kind, size); count > 0) {
+      reply_time = std::max(reply_time, bucket.tokens.reserve_tokens(count, now));
     }
   }
   if (reply_time > now) {
     last_delayed_reply_time_ = std::max(last_delayed_reply_time_, reply_time);
   }
   return reply_time;
+}
+
+void DiskLimiter::refund_request(RequestKind kind, uint64_t size) {
+  for (Bucket& bucket : buckets_) {
+    bucket.tokens.reserve_tokens(-bucket.count_tokens(kind, size), get_time());
+  }
+}
+
+double DiskLimiter::Bucket::count_tokens(RequestKind request_kind, uint64_t size) const {
+  if (request_kind == RequestKind::kRead ? !kind.counts_reads : !kind.counts_writes) {
+    return 0;
+  }
+  return kind.counts_bytes ? static_cast<double>(size) : 1;
 }
 
 }  // namespace handoff::attachment

@@ -28,6 +28,8 @@ class DiskLimiter {
   bool has_limits() const { return !buckets_.empty(); }
   // Counts a read or write that has just completed after `latency`, and returns the time of its reply.
   TimePoint charge_request(RequestKind kind, uint64_t size, Duration latency);
+  // Undoes that for a request that was answered before its time.
+  void refund_request(RequestKind kind, uint64_t size);
 
   // Returns nullopt unless a limit has delayed a reply until after `time`.
   std::optional<RequestCost> find_cost_if_limited_since(TimePoint time) const {
@@ -40,6 +42,8 @@ class DiskLimiter {
     TokenBucket tokens;
     // The part of its capacity that is for bursts.
     double burst_credit = 0;
+
+    double count_tokens(RequestKind request_kind, uint64_t size) const;
   };
 
   void add_bucket(const wire::DiskRateKind& kind, double rate, double burst_credit);

@@ -59,6 +59,10 @@ RequestTask ExportedDisk::account_request(RequestType type, uint64_t data_size, 
     if (const TimePoint reply_time = limiter.charge_request(type.kind, data_size, completed.latency);
         reply_time > get_time()) {
       CO_RETURN_IF_ERROR(co_await access_.delay_reply(disk_index_, type, reply_time));
+      // Otherwise each release would add the length of the queue to the delay of the following requests.
+      if (get_time() < reply_time) {
+        limiter.refund_request(type.kind, data_size);
+      }
       completed.limit_delay = get_time() - start_time - completed.latency;
       completed.latency += completed.limit_delay;
     }

@@ -44,6 +44,9 @@ void TrafficMeter::Disk::record_request(const CompletedRequest& request) {
   totals.latency += request.latency;
   limit_delay_ += request.limit_delay;
   recent_block_count_ += static_cast<double>(std::max<uint64_t>(request.size / kBlockSize, 1));
+  if (request.limit_delay > 0s) {
+    recent_block_count_ = std::max<double>(recent_block_count_, 2 * kMinLabeledBlockCount);
+  }
   meter_.all_requests_.add_request(request);
   for (Sample& sample : meter_.samples_) {
     if (sample.group_id == 0 || sample.group_id == group_id_) {
@@ -90,16 +93,17 @@ void TrafficMeter::add_metrics(MetricsSnapshot& snapshot) {
   snapshot.add_counter("handoff_host_limited_requests_total", "Requests that the limit of a disk delayed.",
                        static_cast<double>(all_requests_.limited_count));
 
-  const TimePoint previous_time = std::exchange(decay_time_, get_time());
-  const double decay_factor =
-      std::exp2(-to_seconds(decay_time_ - previous_time) / to_seconds(kActivityHalfLife));
+  const TimePoint now = get_time();
+  const Duration age = now - std::exchange(decay_time_, now).value_or(now);
+  const double decay_factor = std::exp2(-to_seconds(age) / to_seconds(kActivityHalfLife));
   disks_.sort([](const Disk& left, const Disk& right) {
     return left.recent_block_count_ > right.recent_block_count_;
   });
   size_t disk_count = 0;
   for (Disk& disk : disks_) {
-    disk.recent_block_count_ *= decay_factor;
-    if (++disk_count > kMaxLabeledDiskCount) {
+    const double block_count =
+        std::exchange(disk.recent_block_count_, disk.recent_block_count_ * decay_factor);
+    if (++disk_count > kMaxLabeledDiskCount || block_count < kMinLabeledBlockCount) {
       continue;
     }
     for (size_t index = 0; index < kOperationNames.size(); ++index) {

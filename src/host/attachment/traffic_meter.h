@@ -28,6 +28,8 @@ class TrafficMeter {
  public:
   // Only this many disks of a shard have series of their own.
   static constexpr size_t kMaxLabeledDiskCount = 32;
+  // They also need this much recent traffic, or a recent delay by a limit, so a quiet disk is never named.
+  static constexpr uint64_t kMinLabeledBlockCount = 16384;
 
   // The counters of one disk. It must not outlive `meter`.
   class Disk
@@ -81,7 +83,7 @@ class TrafficMeter {
   // Those that have completed a request.
   boost::intrusive::list<Disk, boost::intrusive::constant_time_size<false>> disks_;
   std::list<Sample> samples_;
-  TimePoint decay_time_;
+  std::optional<TimePoint> decay_time_;
 };
 
 }  // namespace handoff::attachment

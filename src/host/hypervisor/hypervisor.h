@@ -121,6 +121,9 @@ struct PrecopyOptions {
   std::shared_ptr<Interruptions> interruptions = std::make_shared<Interruptions>();
   // Present if libvirt copies the memory. stop_for_switchover sets it once libvirt may start.
   std::optional<Future<bool>> external_copy_allowed;
+  // For a driver that chooses the time of the stop, and whose pause includes an I/O stall that runs into it:
+  // ends the stalls that the disks' rate limits cause. Returns false if they delay no reply.
+  std::function<bool()> release_oldest_limited_replies = [] { return false; };
 };
 
 struct VmExit {

@@ -246,7 +246,10 @@ Task<Result<>> OutgoingMigration::converge_disks_and_memory() {
                                    .pause_deadline = Duration(options.pause_deadline_ns()),
                                    .converge_timeout = Duration(options.converge_timeout_ns()),
                                    .interruptions = interruptions_,
-                                   .external_copy_allowed = external_copy_allowed_}),
+                                   .external_copy_allowed = external_copy_allowed_,
+                                   .release_oldest_limited_replies = std::bind_front(
+                                       &attachment::AccessControl::release_oldest_limited_replies,
+                                       &attachment_.get_access())}),
                memory_copied);
     CO_RETURN_IF_ERROR(co_await memory_sender_->open_connections());
   }

@@ -49,8 +49,10 @@ def test_a_limit_moves_with_the_disk_and_its_removal_releases_a_reply(cluster):
 
 
 def test_top_and_the_metrics_name_the_busy_disk(cluster):
-    cluster.attach_new_disk("idle")
+    connect_to_export(cluster.attach_new_disk("quiet")).pwrite(bytes(8192), 0)
     export = connect_to_export(cluster.attach_new_disk("busy", host="host-1"))
+    for _ in range(4):
+        export.pread(32 * MIB, 0)
     cluster.run_json("disk", "limit", "busy", "--iops", "200")
     stop = threading.Event()
 
@@ -77,3 +79,15 @@ def test_top_and_the_metrics_name_the_busy_disk(cluster):
     assert counters == [("busy", str(writer.result()))]
     assert "handoff_host_disk_" not in cluster.read_metrics("host-0")
     assert cluster.run_json("disk", "top", "--interval", "100ms") == {"disks": [], "unanswered_hosts": []}
+
+
+def test_a_stand_in_guest_whose_requests_stall_at_a_limit_migrates(cluster):
+    cluster.create_workload_vm("load", requests_per_second=100, read_share=0, sizes="1M:1")
+    cluster.wait_for_requests("load")
+    # Each reply then takes 4 minutes, and a stall that runs into the stop is part of the pause.
+    cluster.run_json("disk", "limit", "load-0", "--bandwidth", "4K")
+    wait_until(lambda: int(cluster.read_workload_status("load")["in_flight"]) > 1, "requests wait")
+    disks = cluster.run_json("disk", "top", "--interval", "6s")["disks"]
+    assert all(disk["write"]["iops"] == 0 for disk in disks)
+    migration = cluster.run_json("vm", "migrate", "load", "--pause-deadline", "5s")
+    assert migration["outcome"] == "completed"

@@ -252,6 +252,18 @@ TEST_F(DiskLimitTest, LimitReturnsAfterAnAbortedPause) {
   EXPECT_OK(get_verdict());
 }
 
+TEST_F(DiskLimitTest, AbortedPausesDoNotAddToTheDelayOfLaterRequests) {
+  const VmOracle& vm = create_vm(0, kSaturatingGuest);
+  ASSERT_OK(set_limits("iops: 20", get_disk_name(vm, 0)));
+  for (int attempt = 0; attempt < 5; ++attempt) {
+    simulation.run_for(200ms);
+    const uint64_t migration_id = hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, 50ms);
+    ASSERT_OK(run(call_with_id("CancelMigration", migration_id)));
+    EXPECT_THAT(finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_CANCELLED));
+  }
+  EXPECT_THAT(measure_guest_iops(vm), is_near_rate(20));
+}
+
 struct PauseCase {
   std::string name;
   bool can_repeat_requests = false;
@@ -362,26 +374,35 @@ TEST(TrafficMeterTest, OnlyTheBusiestDisksHaveSeries) {
     std::list<TrafficMeter::Disk> disks;
     for (uint64_t index = 1; index <= 100; ++index) {
       disks.emplace_back(meter, GroupId(index), std::to_string(index))
-          .record_request({.size = index * kBlockSize});
+          .record_request({.size = index * 2 * kMiB});
     }
     const auto list_labeled_disks = [&] {
       MetricsSnapshot snapshot;
       meter.add_metrics(snapshot);
       std::set<std::string> names;
-      for (const auto& [labels, sample] :
-           snapshot.get_families().at("handoff_host_disk_bytes_total").samples) {
-        names.insert(labels.at("disk"));
+      for (const auto& [family_name, family] : snapshot.get_families()) {
+        for (const auto& [labels, sample] : family.samples) {
+          if (labels.contains("disk")) {
+            names.insert(labels.at("disk"));
+          }
+        }
       }
-      EXPECT_EQ(names.size(), TrafficMeter::kMaxLabeledDiskCount);
       return names;
     };
-    EXPECT_THAT(list_labeled_disks(), testing::IsSupersetOf({"69", "100"}));
-    co_await sleep_for(1h);
+    for (int scrape = 0; scrape < 3; ++scrape) {
+      const std::set<std::string> names = list_labeled_disks();
+      EXPECT_EQ(names.size(), TrafficMeter::kMaxLabeledDiskCount);
+      EXPECT_THAT(names, testing::IsSupersetOf({"69", "100"}));
+      co_await sleep_for(15s);
+    }
+    co_await sleep_for(50min);
     list_labeled_disks();
     disks.front().record_request({.size = kBlockSize});
-    disks.pop_back();
-    EXPECT_THAT(list_labeled_disks(),
-                testing::AllOf(testing::Contains("1"), testing::Not(testing::Contains("100"))));
+    EXPECT_THAT(list_labeled_disks(), testing::IsEmpty());
+    disks.front().record_request({.size = kBlockSize, .limit_delay = 1ms});
+    EXPECT_THAT(list_labeled_disks(), testing::ElementsAre("1"));
+    disks.pop_front();
+    EXPECT_THAT(list_labeled_disks(), testing::IsEmpty());
   });
 }
 

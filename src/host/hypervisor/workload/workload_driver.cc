@@ -73,6 +73,7 @@ class WorkloadVm final : public VirtualMachine {
     if (options.external_copy_allowed) {
       co_return make_error(ErrorCode::kFailedPrecondition, "a stand-in guest is not a libvirt domain");
     }
+    release_oldest_limited_replies_ = options.release_oldest_limited_replies;
     if (options.memory_link->get_channel_count() > 0) {
       precopy_options_ = std::move(options);
     }
@@ -85,6 +86,11 @@ class WorkloadVm final : public VirtualMachine {
     if (precopy_options_) {
       CO_RETURN_IF_ERROR(co_await connect_memory_channels());
       CO_RETURN_IF_ERROR(co_await wait_until_memory_converges());
+    }
+    if (release_oldest_limited_replies_()) {
+      // The guest must receive the replies before the stop, which uses another connection.
+      co_await sleep_for(kLinkPollInterval);
+      CO_RETURN_IF_ERROR(co_await call_guest(wire::kGetGuestStatus, kCallTimeout));
     }
     const TimePoint call_time = get_time();
     CO_ASSIGN_OR_RETURN(wire::GuestResponse response, co_await call_guest(wire::kStopGuest, kStopTimeout));
@@ -277,6 +283,7 @@ class WorkloadVm final : public VirtualMachine {
   const wire::WorkloadSpec spec_;
   // Set on a source that sends RAM, from precopy_memory until resume.
   std::optional<hypervisor::PrecopyOptions> precopy_options_;
+  std::function<bool()> release_oldest_limited_replies_ = [] { return false; };
   std::optional<hypervisor::MemoryConvergence> convergence_;
   const Future<VmExit> exit_;
   TaskScope tasks_;
