@@ -29,9 +29,11 @@ struct ChannelHeader {
 struct ChunkHeader {
   // Of the hypervisor's bytes. At most kMaxChunkSize.
   boost::endian::little_uint32_t size;
-  // Of the bytes that follow. If it is less than `size`, they are an LZ4 block.
+  // Of the bytes that follow. If it is less than `size`, they are a block of `codec`.
   boost::endian::little_uint32_t payload_size;
-  boost::endian::little_uint32_t is_final_pass;
+  boost::endian::little_uint16_t is_final_pass;
+  // A value of Codec.
+  boost::endian::little_uint16_t codec = 0;
 };
 
 // From the destination. Both fields are totals.
