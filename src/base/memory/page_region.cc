@@ -18,6 +18,8 @@ namespace {
 
 constexpr size_t kHugePageSize = 2 * kMiB;
 constexpr size_t kMaxLookaheadSize = 16 * kMiB;
+// The user may still be filling this much before the end of the used bytes.
+constexpr size_t kActiveSize = 16 * kMiB;
 
 std::byte* map_pages(size_t size) {
   void* pages =
@@ -64,8 +66,9 @@ class PopulationThread {
     return *kInstance;
   }
 
+  // An urgent task precedes all waiting ones.
   // Drops the task and returns an invalid future while the process cannot create the thread.
-  std::future<void> enqueue(std::packaged_task<void()> task) {
+  std::future<void> enqueue(std::packaged_task<void()> task, bool is_urgent = false) {
     const std::lock_guard lock(mutex_);
     if (!thread_.joinable()) {
       try {
@@ -76,7 +79,7 @@ class PopulationThread {
       }
     }
     task_added_.notify_one();
-    return tasks_.emplace_back(std::move(task)).get_future();
+    return tasks_.insert(is_urgent ? tasks_.begin() : tasks_.end(), std::move(task))->get_future();
   }
 
  private:
@@ -129,20 +132,37 @@ void PageRegion::populate_range(size_t begin, size_t end) {
   if (!is_shared_ && population_.valid() && population_.wait_for(0s) != std::future_status::ready) {
     return;
   }
+  if (is_shared_) {
+    const size_t filled_size =
+        begin >= size_ ? size_ : align_down(begin - std::min(begin, kActiveSize), kHugePageSize);
+    PopulationThread::get_instance().enqueue(
+        std::packaged_task<void()>([this, filled_size] { unmap_small_pages(filled_size); }),
+        /*is_urgent=*/true);
+  }
   // The pages of a file that the user has touched first must still be collapsed.
   begin = is_shared_ ? populated_size_ : std::max(populated_size_, align_down(begin, kBlockSize));
   populated_size_ = std::clamp<size_t>(align_up(end, kHugePageSize), populated_size_, size_);
-  std::packaged_task<void()> task([data = data_, begin, limit = populated_size_, is_shared = is_shared_] {
-    if (is_shared) {
-      collapse_pages(std::span(data, limit).subspan(begin));
+  std::packaged_task<void()> task([this, begin, limit = populated_size_] {
+    if (is_shared_) {
+      collapse_pages(std::span(data_, limit).subspan(begin));
+      settled_size_ = std::max(settled_size_, limit);
     }
     // In steps, because each call blocks the process's calls of mmap. A failure leaves the faults to the
     // user.
     for (size_t offset = begin; offset < limit; offset += kHugePageSize) {
-      madvise(data + offset, std::min(kHugePageSize, limit - offset), MADV_POPULATE_WRITE);
+      madvise(data_ + offset, std::min(kHugePageSize, limit - offset), MADV_POPULATE_WRITE);
     }
   });
   population_ = PopulationThread::get_instance().enqueue(std::move(task));
+}
+
+// A user that outruns the collapse maps small pages, which would delay the exit. Unmapping them is ten times
+// as fast as collapsing them. The file keeps their contents, and an access maps them again.
+void PageRegion::unmap_small_pages(size_t end) {
+  if (end > settled_size_) {
+    madvise(data_ + settled_size_, end - settled_size_, MADV_DONTNEED);
+    settled_size_ = end;
+  }
 }
 
 }  // namespace handoff

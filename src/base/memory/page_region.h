@@ -31,15 +31,20 @@ class PageRegion {
   // Makes another thread fault in the pages that follow the first used_size bytes. In a virtual machine, the
   // first access to a huge page can take milliseconds, which must not stall an event loop.
   void populate_after(size_t used_size);
-  // The same for the bytes from `begin` to `end`. For anonymous memory, it has no effect while a population
-  // is running.
+  // The same for the bytes from `begin`, which is the used size, to `end`. For anonymous memory, it has no
+  // effect while a population is running.
   void populate_range(size_t begin, size_t end);
 
  private:
+  // Precondition: is_shared_.
+  void unmap_small_pages(size_t end);
+
   bool is_shared_;
   size_t size_;
   std::byte* data_;
   size_t populated_size_ = 0;
+  // The bytes whose small pages have been collapsed or unmapped. Only the population thread uses it.
+  size_t settled_size_ = 0;
   std::future<void> population_;
 };
 

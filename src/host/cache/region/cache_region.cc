@@ -112,7 +112,7 @@ void CacheRegion::prepare_next_slab() {
   }
   if (slab_count_ == windows_.size() * kWindowSlabCount) {
     if (!windows_.empty()) {
-      windows_.back().populate_range(0, kWindowSize);
+      windows_.back().populate_range(kWindowSize, kWindowSize);
     }
     map_next_window();
   }
