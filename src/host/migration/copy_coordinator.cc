@@ -62,7 +62,11 @@ Task<> CopyCoordinator::control_copy() {
     progress_time = has_advanced || !may_send ? get_time() : progress_time;
     const bool is_active = get_time() - progress_time <= idle_timeout + kStartPollInterval;
     wire::CopyDemand demand = describe_demand();
-    demand.set_sent_bytes_per_second(measure_rate(sent_bytes));
+    // A short copy cannot show more than its size in kCopyRateWindow, so it could lower the estimate of the
+    // link's rate after a stall, but never raise it again.
+    if (const uint64_t rate = measure_rate(sent_bytes); !is_short()) {
+      demand.set_sent_bytes_per_second(rate);
+    }
     if (link_.has_reservation()) {
       demand.set_stage(wire::COPY_STAGE_SWITCHOVER);
     } else {
@@ -95,6 +99,8 @@ double CopyCoordinator::estimate_copy_seconds() const {
   return static_cast<double>(vm_.get_memory_usage().populated_bytes()) / scheduler_.get_bytes_per_second();
 }
 
+bool CopyCoordinator::is_short() const { return estimate_copy_seconds() < to_seconds(kMinScheduledDuration); }
+
 bool CopyCoordinator::is_limited() const {
   return get_time() < link_.get_limit_wait_time() + kMaxCopyIdleTimeout;
 }
@@ -105,7 +111,7 @@ wire::CopyDemand CopyCoordinator::describe_demand() {
   demand.set_remaining_bytes(progress.remaining_bytes());
   dirty_rate_sum_ += static_cast<double>(progress.dirty_bytes_per_second());
   const double mean_dirty_rate = dirty_rate_sum_ / static_cast<double>(++dirty_rate_count_);
-  if (estimate_copy_seconds() >= to_seconds(kMinScheduledDuration)) {
+  if (!is_short()) {
     demand.set_dirty_bytes_per_second(static_cast<uint64_t>(mean_dirty_rate));
   }
   return demand;

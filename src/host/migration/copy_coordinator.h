@@ -34,6 +34,8 @@ class CopyCoordinator {
  private:
   // Of the first pass, with the link to itself.
   double estimate_copy_seconds() const;
+  // Whether the schedulers disregard its dirty rate and its rate of sending.
+  bool is_short() const;
   // Whether a bandwidth limit has recently delayed the copy.
   bool is_limited() const;
   wire::CopyDemand describe_demand();
