@@ -34,11 +34,11 @@ double CompressionBudget::measure_available_cpu_count(TimePoint now) {
   return std::max(available_cpu_count_, 0.0);
 }
 
-bool CompressionBudget::has_idle_cpu(TimePoint now, double share) {
+bool CompressionBudget::has_idle_cpu(TimePoint now) {
   const std::lock_guard lock(mutex_);
   sample_cpus(now);
   return available_cpu_count_ > 0 &&
-         to_seconds(compression_time_) <= share * available_cpu_count_ * to_seconds(now - cpu_sample_time_);
+         to_seconds(compression_time_) <= available_cpu_count_ * to_seconds(now - cpu_sample_time_);
 }
 
 void CompressionBudget::record_compression(Duration duration, uint64_t saved_bytes) {

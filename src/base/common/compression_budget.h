@@ -30,8 +30,7 @@ class CompressionBudget {
 
   bool is_forced() const { return options_.is_forced; }
   bool is_link_speed_configured() const { return options_.link_bytes_per_second > 0; }
-  // Whether compression has used at most `share` of the CPU time that would otherwise be idle.
-  bool has_idle_cpu(TimePoint now, double share = 1);
+  bool has_idle_cpu(TimePoint now);
   // The CPUs that compression could have used in the last sample, which lasts at least kSampleInterval.
   double measure_available_cpu_count(TimePoint now);
   void record_compression(Duration duration, uint64_t saved_bytes);

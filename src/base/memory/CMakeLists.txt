@@ -1,2 +1,2 @@
 handoff_add_library(handoff_memory handoff_common)
-target_link_libraries(handoff_memory PRIVATE OpenSSL::Crypto PkgConfig::isal PkgConfig::liblz4 PkgConfig::libzstd)
+target_link_libraries(handoff_memory PRIVATE OpenSSL::Crypto PkgConfig::isal PkgConfig::liblz4)

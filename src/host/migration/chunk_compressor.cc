@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/io/executor.h"
+#include "base/memory/compression.h"
 
 namespace handoff::migration {
 namespace {
@@ -23,10 +24,6 @@ constexpr Duration kMaxHypervisorWait = 1s;
 // A chunk that shrinks by less than 1/this is not worth the destination's time.
 constexpr size_t kMinSavingDivisor = 16;
 constexpr size_t kMaxSkipCount = 15;
-// LZ4 saves more bytes for its time, so zstd may use only the credit above this, and this share of the idle
-// CPU time.
-constexpr Duration kMinZstdCredit = kMaxCredit / 2;
-constexpr double kZstdCpuShare = 2.0 / 3;
 
 }  // namespace
 
@@ -40,74 +37,55 @@ void ChunkCompressor::record_hypervisor_wait(Duration duration) {
   credit_ -= kDebitPerHypervisorWait * std::clamp<Duration>(duration, 0s, kMaxHypervisorWait);
 }
 
-ChunkCompressor::Payload ChunkCompressor::compress_live_chunk(const Buffer& chunk) {
+Buffer ChunkCompressor::compress_live_chunk(const Buffer& chunk) {
   // Only here, so that the waits of one chunk cancel each other out, however long they are.
   credit_ = std::clamp(credit_, kMinCredit, kMaxCredit);
   if (!budget_) {
-    return {chunk};
+    return chunk;
   }
   const TimePoint start_time = get_time();
-  Payload payload{chunk};
-  if (is_compression_allowed()) {
-    // LZ4 finds out sooner that the data is incompressible.
-    const bool is_compressible = get_seconds_per_byte(Codec::kLz4) && skip_count_ == 0;
-    payload = compress_chunk(chunk, is_compressible && is_zstd_allowed() ? Codec::kZstd : Codec::kLz4);
-  }
+  Buffer payload = is_compression_allowed() ? compress_chunk(chunk) : chunk;
   credit_ -= get_time() - start_time;
-  budget_->record_sent_bytes(payload.bytes.size(), start_time);
+  budget_->record_sent_bytes(payload.size(), start_time);
   return payload;
 }
 
-ChunkCompressor::Payload ChunkCompressor::compress_final_chunk(const Buffer& chunk, uint64_t queued_bytes,
-                                                               Duration round_trip_time,
-                                                               bool has_bandwidth_limit) {
+Buffer ChunkCompressor::compress_final_chunk(const Buffer& chunk, uint64_t queued_bytes,
+                                             Duration round_trip_time, bool has_bandwidth_limit) {
   // The final pass ignores a bandwidth limit, so a rate that was measured under it is too low.
   if (!budget_ || (has_bandwidth_limit && !budget_->is_link_speed_configured())) {
-    return {chunk};
+    return chunk;
   }
   const double link_rate = budget_->get_link_bytes_per_second();
-  const auto keeps_link_busy = [&](Codec codec) {
-    // Without an earlier chunk, the speed of compression is unknown.
-    const std::optional<double> seconds_per_byte = get_seconds_per_byte(codec);
-    return seconds_per_byte && link_rate > 0 &&
-           static_cast<double>(queued_bytes) >=
-               link_rate *
-                   (*seconds_per_byte * static_cast<double>(chunk.size()) + to_seconds(round_trip_time));
-  };
-  if (keeps_link_busy(Codec::kZstd) && is_zstd_allowed()) {
-    return compress_chunk(chunk, Codec::kZstd);
-  }
-  return keeps_link_busy(Codec::kLz4) && is_compression_allowed() ? compress_chunk(chunk, Codec::kLz4)
-                                                                  : Payload{chunk};
+  const double seconds = seconds_per_byte_ * static_cast<double>(chunk.size());
+  const bool is_link_busy = link_rate > 0 && static_cast<double>(queued_bytes) >=
+                                                 link_rate * (seconds + to_seconds(round_trip_time));
+  // Without an earlier chunk, the speed of compression is unknown.
+  return is_link_busy && has_shrunk_chunk_ && is_compression_allowed() ? compress_chunk(chunk) : chunk;
 }
 
 bool ChunkCompressor::is_compression_allowed() const {
   return budget_->is_forced() || (credit_ > 0s && budget_->has_idle_cpu(get_time()));
 }
 
-bool ChunkCompressor::is_zstd_allowed() const {
-  return credit_ > kMinZstdCredit && budget_->has_idle_cpu(get_time(), kZstdCpuShare);
-}
-
-ChunkCompressor::Payload ChunkCompressor::compress_chunk(const Buffer& chunk, Codec codec) {
+Buffer ChunkCompressor::compress_chunk(const Buffer& chunk) {
   if (remaining_skip_count_ > 0) {
     --remaining_skip_count_;
-    return {chunk};
+    return chunk;
   }
   const TimePoint start_time = get_time();
   const Buffer output = Buffer::allocate(chunk.size() - chunk.size() / kMinSavingDivisor - 1);
-  const std::optional<size_t> size = compress_block(chunk.as_span(), output.as_span(), codec);
+  const std::optional<size_t> size = compress_block(chunk.as_span(), output.as_span());
   const Duration duration = get_time() - start_time;
   budget_->record_compression(duration, chunk.size() - size.value_or(chunk.size()));
   if (!size) {
     remaining_skip_count_ = std::exchange(skip_count_, std::min(2 * skip_count_ + 1, kMaxSkipCount));
-    return {chunk};
+    return chunk;
   }
   skip_count_ = 0;
   const double sample = to_seconds(duration) / static_cast<double>(chunk.size());
-  std::optional<double>& average = get_seconds_per_byte(codec);
-  average = average ? *average + (sample - *average) / 8 : sample;
-  return {output.slice(0, *size), codec};
+  seconds_per_byte_ += (sample - seconds_per_byte_) / (std::exchange(has_shrunk_chunk_, true) ? 8 : 1);
+  return output.slice(0, *size);
 }
 
 }  // namespace handoff::migration

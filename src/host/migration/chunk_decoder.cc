@@ -26,8 +26,7 @@ Result<BufferList> ChunkDecoder::decode_chunks(Buffer& input) {
     if (missing_payload_size_ == 0) {
       const Buffer block = concatenate_buffers(std::exchange(compressed_parts_, {}));
       const Buffer& chunk = output.emplace_back(allocate_output_(header_.size));
-      RETURN_IF_ERROR(
-          decompress_block(block.as_span(), chunk.as_span(), static_cast<Codec>(header_.codec.value())));
+      RETURN_IF_ERROR(decompress_block(block.as_span(), chunk.as_span()));
       output_size += chunk.size();
     } else if (compressed_parts_.size() > 1) {
       // Each part keeps the buffer of a whole read allocated.
@@ -43,12 +42,10 @@ Result<> ChunkDecoder::add_header_bytes(const Buffer& bytes) {
   if (header_size_ > 0) {
     return {};
   }
-  if (header_.payload_size == 0 || header_.payload_size > header_.size || header_.size > kMaxChunkSize ||
-      header_.codec >= kCodecCount) {
+  if (header_.payload_size == 0 || header_.payload_size > header_.size || header_.size > kMaxChunkSize) {
     return make_error(ErrorCode::kProtocolError,
-                      "invalid chunk of guest memory: size={} payload_size={} max_size={} codec={}",
-                      header_.size.value(), header_.payload_size.value(), kMaxChunkSize,
-                      header_.codec.value());
+                      "invalid chunk of guest memory: size={} payload_size={} max_size={}",
+                      header_.size.value(), header_.payload_size.value(), kMaxChunkSize);
   }
   missing_payload_size_ = header_.payload_size;
   return {};

@@ -29,11 +29,9 @@ struct ChannelHeader {
 struct ChunkHeader {
   // Of the hypervisor's bytes. At most kMaxChunkSize.
   boost::endian::little_uint32_t size;
-  // Of the bytes that follow. If it is less than `size`, they are a block of `codec`.
+  // Of the bytes that follow. If it is less than `size`, they are an LZ4 block.
   boost::endian::little_uint32_t payload_size;
-  boost::endian::little_uint16_t is_final_pass;
-  // A value of Codec.
-  boost::endian::little_uint16_t codec = 0;
+  boost::endian::little_uint32_t is_final_pass;
 };
 
 // From the destination. Both fields are totals.

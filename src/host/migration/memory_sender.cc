@@ -100,16 +100,14 @@ class ChannelSender {
 
   Task<Result<>> send_chunks() {
     while (const std::optional<Buffer> chunk = co_await take_chunk()) {
-      const auto [payload, codec] =
-          state_.is_final_pass() ? compressor_.compress_final_chunk(*chunk, unacknowledged_payload_bytes_,
+      const Buffer payload = state_.is_final_pass()
+                                 ? compressor_.compress_final_chunk(*chunk, unacknowledged_payload_bytes_,
                                                                     window_.get_base_delay(),
                                                                     limiter_.get_bytes_per_second() > 0)
                                  : compressor_.compress_live_chunk(*chunk);
       std::optional<flow::Window::Permit> permit = co_await wait_for_turn(chunk->size(), payload.size());
-      const ChunkHeader header{.size = chunk->size(),
-                               .payload_size = payload.size(),
-                               .is_final_pass = !permit,
-                               .codec = static_cast<uint16_t>(codec)};
+      const ChunkHeader header{
+          .size = chunk->size(), .payload_size = payload.size(), .is_final_pass = !permit};
       sent_bytes_ += chunk->size();
       unacknowledged_payload_bytes_ += payload.size();
       // The acknowledgement may arrive before the write returns.

@@ -7,17 +7,15 @@
 namespace handoff::migration {
 namespace {
 
-Buffer encode_chunk(size_t size, const Buffer& payload, Codec codec = Codec::kLz4) {
-  return concatenate_buffers({encode_fields(ChunkHeader{.size = size,
-                                                        .payload_size = payload.size(),
-                                                        .is_final_pass = 0,
-                                                        .codec = static_cast<uint16_t>(codec)}),
-                              payload});
+Buffer encode_chunk(size_t size, const Buffer& payload) {
+  return concatenate_buffers(
+      {encode_fields(ChunkHeader{.size = size, .payload_size = payload.size(), .is_final_pass = 0}),
+       payload});
 }
 
-Buffer compress_payload(const Buffer& chunk, Codec codec = Codec::kLz4) {
+Buffer compress_payload(const Buffer& chunk) {
   const Buffer output = Buffer::allocate(chunk.size());
-  return output.slice(0, compress_block(chunk.as_span(), output.as_span(), codec).value());
+  return output.slice(0, compress_block(chunk.as_span(), output.as_span()).value());
 }
 
 Result<BufferList> decode_once(Buffer input) { return ChunkDecoder(Buffer::allocate).decode_chunks(input); }
@@ -26,12 +24,9 @@ TEST(ChunkDecoderTest, RecoversMixedChunksWhereverTheReadsEnd) {
   const Buffer random = sim::generate_test_data(300, 1);
   const Buffer repeated = concatenate_buffers({random, random, random});
   const Buffer compressed = encode_chunk(repeated.size(), compress_payload(repeated));
-  const Buffer zstd_chunk =
-      encode_chunk(repeated.size(), compress_payload(repeated, Codec::kZstd), Codec::kZstd);
   const Buffer stream = concatenate_buffers({compressed, encode_chunk(random.size(), random), compressed,
-                                             compressed, zstd_chunk, encode_chunk(1, random.slice(0, 1))});
-  const Buffer expected =
-      concatenate_buffers({repeated, random, repeated, repeated, repeated, random.slice(0, 1)});
+                                             compressed, encode_chunk(1, random.slice(0, 1))});
+  const Buffer expected = concatenate_buffers({repeated, random, repeated, repeated, random.slice(0, 1)});
   for (size_t read_size = 1; read_size <= stream.size(); ++read_size) {
     ChunkDecoder decoder(Buffer::allocate);
     std::string actual;
@@ -61,18 +56,6 @@ TEST(ChunkDecoderTest, RefusesInvalidSizesAndBlocks) {
   EXPECT_ERROR(decode_once(encode_chunk(999, block)), ErrorCode::kCorruption);
   EXPECT_ERROR(decode_once(encode_chunk(1001, block)), ErrorCode::kCorruption);
   EXPECT_ERROR(decode_once(encode_chunk(1000, block.slice(0, block.size() - 1))), ErrorCode::kCorruption);
-}
-
-TEST(ChunkDecoderTest, RefusesInvalidZstdBlocksAndUnknownCodecs) {
-  const Buffer block = compress_payload(Buffer::allocate_zeroed(1000), Codec::kZstd);
-  EXPECT_ERROR(decode_once(encode_chunk(1000, block, static_cast<Codec>(kCodecCount))),
-               ErrorCode::kProtocolError);
-  EXPECT_ERROR(decode_once(encode_chunk(1000, block, Codec::kLz4)), ErrorCode::kCorruption);
-  EXPECT_ERROR(decode_once(encode_chunk(999, block, Codec::kZstd)), ErrorCode::kCorruption);
-  EXPECT_ERROR(decode_once(encode_chunk(1001, block, Codec::kZstd)), ErrorCode::kCorruption);
-  EXPECT_ERROR(decode_once(encode_chunk(1000, block.slice(0, block.size() - 1), Codec::kZstd)),
-               ErrorCode::kCorruption);
-  EXPECT_OK(decode_once(encode_chunk(1000, block, Codec::kZstd)));
 }
 
 }  // namespace

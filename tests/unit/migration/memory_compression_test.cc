@@ -144,10 +144,10 @@ TEST(ChunkCompressorTest, CompressesTheFinalPassOnlyWhileTheLinkStaysBusy) {
         get_time());
     ChunkCompressor compressor(budget);
     const auto is_compressed = [&](uint64_t queued_bytes, bool has_bandwidth_limit = false) {
-      return compressor.compress_final_chunk(chunk, queued_bytes, 2ms, has_bandwidth_limit).bytes.size() <
+      return compressor.compress_final_chunk(chunk, queued_bytes, 2ms, has_bandwidth_limit).size() <
              chunk.size();
     };
-    EXPECT_LT(compressor.compress_live_chunk(chunk).bytes.size(), chunk.size());
+    EXPECT_LT(compressor.compress_live_chunk(chunk).size(), chunk.size());
     // The rate of the link is unknown.
     EXPECT_FALSE(is_compressed(kGiB));
     budget->record_sent_bytes(100'000'000, get_time());
@@ -157,36 +157,6 @@ TEST(ChunkCompressorTest, CompressesTheFinalPassOnlyWhileTheLinkStaysBusy) {
     EXPECT_TRUE(is_compressed(210'000));
     EXPECT_FALSE(is_compressed(210'000, /*has_bandwidth_limit=*/true));
     co_return;
-  });
-}
-
-TEST(ChunkCompressorTest, UsesZstdOnlyWhileTheChannelAndTheCpusHaveTimeLeft) {
-  sim::Simulation().run([](Runtime& /*runtime*/) -> Task<> {
-    const Buffer chunk = generate_compressible_data(64 * kKiB);
-    const TimePoint start_time = get_time();
-    // 1.5 CPUs are idle, of which compression may use one.
-    const auto budget = std::make_shared<CompressionBudget>(
-        CompressionBudget::Options{.read_idle_time = [=] { return (get_time() - start_time) * 3 / 2; },
-                                   .link_bytes_per_second = kMiB},
-        start_time);
-    ChunkCompressor compressor(budget);
-    const auto get_live_codec = [&] {
-      const ChunkCompressor::Payload payload = compressor.compress_live_chunk(chunk);
-      EXPECT_LT(payload.bytes.size(), chunk.size());
-      return payload.codec;
-    };
-    co_await sleep_for(CompressionBudget::kSampleInterval);
-    compressor.record_link_wait(1ms);
-    EXPECT_EQ(get_live_codec(), Codec::kLz4);
-    EXPECT_EQ(get_live_codec(), Codec::kLz4);
-    compressor.record_link_wait(1ms);
-    EXPECT_EQ(get_live_codec(), Codec::kZstd);
-    EXPECT_EQ(compressor.compress_final_chunk(chunk, kMiB, 2ms, false).codec, Codec::kZstd);
-
-    co_await sleep_for(50ms);
-    budget->record_compression(40ms, 0);
-    EXPECT_EQ(get_live_codec(), Codec::kLz4);
-    EXPECT_EQ(compressor.compress_final_chunk(chunk, kMiB, 2ms, false).codec, Codec::kLz4);
   });
 }
 
