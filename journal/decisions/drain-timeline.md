@@ -1,7 +1,7 @@
 # The timeline of a one-second drain
 
 **Problem.** Four Debian guests drained in 0.59 of Ceph's time, against a goal of 0.33, and their completed writes had fallen from 90% to 79% since `680597bf`. We suspected fixed waits.
-**Decision.** The product is unchanged: no wait of more than 5 ms was without a purpose, and the one remedy that we tried for the writes failed.
+**Decision.** The product is unchanged: no wait of more than 5 ms was without a purpose, and no safe remedy for the writes worked.
 
 `benchmarks/compare_drain.py --workloads cached --baseline-seconds 0.5 --runs 5 --json FILE` ran on an idle EPYC with 32 cores, with emulated guests. The four systems took turns.
 Cells are the median and the range. A guest's *lag* is how far it is behind its schedule of 500 writes a second, here the mean of four guests.
@@ -44,5 +44,31 @@ The load makes up for late writes, so the share is one minus the lag at the drai
 - Neither 8 channels nor `ioeventfd` is likely the cause. Each host's first drain has 4 channels and completed as few writes, and the 79% were measured before `ioeventfd` was merged.
 
 **Wrong guess:** that the copies take the vCPUs' cores. They do on 6 busy cores: a vCPU of two guests waited for 32 to 39% of the time, the write throttle held it for under 3 ms, and nice -15 removed most of its lag before
-the stop, for a drain of 1.39 to 1.47 s instead of 1.19 to 1.25 s. On the idle 32 cores, that priority cut the wait to 3%, and the lag grew. **The cause of the lag before the stop is therefore not known there.**
-The write throttle, QEMU's main loop and the host's shard were not measured on that machine, and are the next candidates.
+the stop, for a drain of 1.39 to 1.47 s instead of 1.19 to 1.25 s. On the idle 32 cores, that priority cut the wait to 3%, and the lag grew.
+That ruled out only the vCPU's own wait.
+
+## The cause of the lag
+
+Each write passes through the vCPU, QEMU's main loop and the host's shard, and back, and the guest has one write in flight. The variants below took turns on one cluster, for four drains each, on an idle EPYC.
+Waits for a core are from `/proc/PID/task/TID/schedstat`, between 0.25 and 0.65 s, in % of the time for one guest. Cells are medians.
+
+| Variant | Lag at 0.4 s; at 0.6 s, ms | Wait of the vCPU; main loop; shards | Write throttle, ms |
+|---|---|---|---|
+| `680597bf` | 77; 158 | 13; 18; 20 | |
+| `09d61b0d` | 96; 148 | 11; 15; 16 | 8 |
+| No write throttle | 87; 143 | 11; 16; 15 | 0 |
+| A tenth of the monitor's polls, or less | 88; 118 | 12; 16; 15 | 1 |
+| Slices of 0.1 ms for the shards | 109; 118 | 11; 15; 14 | 3 |
+| 2 channels for each guest | 62; 123 | 9; 16; 11 | 1 |
+| `SCHED_IDLE` for the relay's threads | 56; 97 | 8; 16; 4 | 3 |
+| **`SCHED_RR` for all three** | **5; 2** | 1; 1; 1 | 0 |
+| QEMU alone on an uncached file, which has no shard | 8; 13 | 7; 18 | |
+
+**The lag is the sum of the three threads' waits for a core**, while the copy keeps the machine busy. No single one explains it, which is why the priority of the vCPU alone did not help.
+The lag grows equally fast in both builds, so the fall from 85% to 75% is no change in the path of a write. A shorter drain ends before the guests have caught up, and equal runs vary more than that: 59, 80 and 92% in a later series.
+
+Nothing was changed. A real-time vCPU can starve its host, and [did so in a wave](switchover-priority.md#cpu-priority). `SCHED_IDLE` removes only a third of the lag, and would starve the final pass on a busy host.
+Even with `SCHED_RR`, the guests were 111 ms behind at the drain's end, from the stop and the emulator's translation. **95% therefore needs a drain of at least 2.2 s, and the goal for the drain is 0.6 to 0.7 s**: under emulation the two exclude each other.
+
+**A flaw of this series:** each drain added written blocks to the guests' caches, and we infer that their warming is why the drains of that cluster grew from 1.1 to 2.2 s in 32 drains. Only the figures of the first 0.65 s compare, and not the drain times.
+A switchover margin of 1/24 instead of 1/8 was among the variants; its gain, at most 40 ms by our estimate, could not be resolved, and it was not kept.

@@ -56,6 +56,24 @@ The first wrong guess was that the stall is the new daemon's recovery. Directly 
 closes the connections, and only 15 to 21 GiB had been collapsed into huge pages by then. A helper process that shares the address space would take that off the path on any host. It was not built, because it would
 also keep the io_uring mappings, and with them the connections, and would double the host's memory in every tool that sums processes.
 
+### Unmapping what the collapse has not reached
+
+| For 1 GiB of a memory file, at a load average of 30 | Seconds |
+|---|---|
+| Collapse ahead of the writer | 0.26 to 0.76; 2.4 at the machine's first use of that memory |
+| Collapse behind it, which copies | 0.9 to 1.2 |
+| `MADV_DONTNEED` of its small pages | 0.07 to 0.09 |
+
+A collapse that has fallen behind is slower, so it stays behind. The exit pays only for pages that are mapped, so the population thread now first unmaps those that the writer has passed. The file keeps them, and a later access costs a minor fault.
+
+| The kill follows the writes at once; alternating runs | Stall before, ms | After |
+|---|---|---|
+| 24 VMs with 12 GiB, on a Xeon at a load average of 20 to 33 | 580, 667, 545 | 210, 390, 230 |
+| 64 VMs with 32 GiB, on an idle EPYC | 358, 367 | 384, 325, 371 |
+
+**Wrong guess:** that a fast fill always leaves small pages. The idle machine met the goal without the change. The runs at a load average of 90 to 160 were not repeated; their 0.9 s beside the exit would still miss it.
+More threads for the collapse were not built, because they need the CPU time that such a machine lacks.
+
 ## What the first runs found
 
 - A source that had restarted did not tell its destination, whose QEMU then lived until its idle timeout. The record now names the destination.

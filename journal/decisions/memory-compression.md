@@ -56,4 +56,22 @@ QEMU's multifd with zstd took 2.15 to 2.57 s, and on 8 cores 3.00 to 3.82 s agai
 - With 8 cores, zstd runs before QEMU's TLS and sockets, which then handle a third of the bytes. Our relay moves every uncompressed byte through a Unix socket on both sides. The storage servers and the link's emulation use the same cores,
   and QEMU's disks are local files.
 
-zstd in the relay, for hosts with many idle cores, and `multifd-compression` in QEMU, which cannot change during a copy, were not built.
+`multifd-compression` in QEMU cannot change during a copy, and was not built.
+
+## zstd in the relay
+
+Commit `60136613` has it, and a later one removes it. A channel used zstd at level 1 while it had more than half of its credit left, and compression took less than two thirds of the idle CPU time. Otherwise it used LZ4.
+The builds alternated on an idle EPYC, with the four Debian guests on 5 Gbit/s. Each cell lists the drains in order.
+
+| Cores | | LZ4 | With zstd | QEMU's zstd |
+|---|---|---|---|---|
+| 32 | Drain, s | 4.39, 2.91, 2.96, 3.20 | 4.15, 2.62, 2.83, 2.90 | 2.38, 2.69, 2.48, 3.15 |
+| 32 | Writes completed, % | 98, 88, 97, 94 | 98, 90, 87, 82 | 97, 99, 96, 99 |
+| 32 | CPU time, median, s | 45 | 49 | 33 |
+| 8 | Drain, s | 7.07, 5.76, 6.29, 5.47 | 7.83, 6.22, 7.08, 4.99 | |
+
+**Wrong guess:** that a third fewer bytes would save a third of the time. It saved 7% on 32 cores, stayed behind QEMU, and cost the guests' writes. On 8 cores it lost three of four pairs, although it should
+have yielded to LZ4 there. Charging zstd's time to the credit 3 or 8 times only reduced the gain.
+
+We infer the limit from the speeds: filling this link takes zstd 7 to 10 cores, and a guest with 1 GiB has 4 channels. QEMU runs all 16 at once, whereas our scheduler starts no copy beside more than 1 s of others,
+which busy guests need. Our link also carries cache warming and three copies of each write, and QEMU's carries neither. The goal of being ahead of QEMU's zstd stays missed.

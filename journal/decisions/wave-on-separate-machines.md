@@ -99,6 +99,36 @@ were reported, and none was audited. The time until 90% of the VMs had moved is 
 **Answer, in part.** Up to 90%, the time follows the stolen CPU time, and no build differs. The tail was longer with the new hosts in five of six runs, with either kind of server.
 The first suspect, the servers' lower estimate of the fixed cost, is therefore unlikely. The hosts' changes to the admission and to the scheduling of RAM copies were not tested apart.
 
+## The cause of the longer tail
+
+| Suspect | Finding |
+|---|---|
+| The admission's term for a long queue (`d1bafcc3`) | A stand-in reports an empty queue, so the term is 0 in this wave. |
+| Equal time for the two run queues (`448edf50`) | Only the controller has tasks of high priority. |
+| **The scheduling of RAM copies** | One stall lowered a host's estimate of its link for the life of the daemon. |
+
+A copy reports what it has sent in the last 100 ms, so a guest with 1 MiB cannot show more than 10 MB/s. Normally it ends before the 150 ms after which a sample may lower the estimate. A stalled one did not.
+In a source's log, the estimate went from the assumed 125 MB/s to under 1, and then stayed at 8 to 10. At that rate the copies no longer counted as short, and their dirty rate of 1 MiB/s
+exceeded 3% of the link, so they ran one at a time. Each host can enter that state, and none leaves it, which fits a third run that was the slowest.
+
+A copy that is too short to be scheduled now reports no rate. To reproduce stolen time, two sources drained 64 stand-ins each, with 1 MiB of RAM and 2 MiB dirty, on 6 cores of an idle EPYC.
+`SIGSTOP` held the daemons of one source and one destination for about 45% of the time: mostly for 8 ms, and in 3% of the stops for 150 to 250 ms. Each round gave the three builds the same stops. No run had a violation.
+
+| Rounds 1, 2, 3 | `680597bf` | `09d61b0d` | With the fix |
+|---|---|---|---|
+| Drain, s | 4.7, 4.9, 6.1 | 8.5, 8.8, 8.8 | 4.8, 4.8, 5.9 |
+| `admit` p50, ms | 145, 141, 149 | 173, 172, 182 | 153, 154, 155 |
+| CPU time of the hosts, s | 6.9, 7.1, 7.4 | 9.0, 9.2, 9.3 | 7.6, 7.8, 8.2 |
+| Pause p50, ms | 5, 6, 5 | 5, 6, 6 | 5, 5, 5 |
+| Pause p99, ms | 37, 47, 235 | 42, 67, 72 | 39, 200, 34 |
+
+**Wrong guess:** that any loss of CPU time would show it. With stops of the same total length but rarely above 150 ms, the estimate never changed.
+
+**The pause's regression did not reproduce.** A pause that meets a stop lasts as long as the stop, in every build. Without stops, on 3 saturated cores, the p99 was 63 and 70 ms at `680597bf`, and 74 and 68 ms at `09d61b0d`.
+On the separate machines, both runs of the new build whose stolen time was evaluated had more of it than their partners. The fix was not measured there.
+
+A guest of a few MiB, just above the limit for a short copy, can still leave an estimate that is too low, until a larger guest is copied. Real guests are large enough to correct it.
+
 ## Earlier waves
 
 One audited run each, on the same layout, of a build from before the catalog. Storage was ext4 on a loop device. Bold figures missed their goals.
