@@ -52,7 +52,7 @@ double estimate_link_after_slow_copy(uint64_t populated_bytes) {
 }
 
 TEST(CopyCoordinatorTest, ALongCopyMeasuresTheLink) {
-  EXPECT_NEAR(estimate_link_after_slow_copy(kGiB), kMiB, kMiB / 4);
+  EXPECT_NEAR(estimate_link_after_slow_copy(kGiB), kMiB, 256 * kKiB);
 }
 
 TEST(CopyCoordinatorTest, AStalledShortCopyDoesNotLowerTheEstimateOfTheLink) {
