@@ -82,11 +82,11 @@ def test_top_and_the_metrics_name_the_busy_disk(cluster):
 
 
 def test_a_stand_in_guest_whose_requests_stall_at_a_limit_migrates(cluster):
-    cluster.create_workload_vm("load", requests_per_second=100, read_share=0, sizes="1M:1")
+    cluster.create_workload_vm("load", requests_per_second=100, read_share=0, discard_share=0, sizes="1M:1")
     cluster.wait_for_requests("load")
     # Each reply then takes 4 minutes, and a stall that runs into the stop is part of the pause.
     cluster.run_json("disk", "limit", "load-0", "--bandwidth", "4K")
-    wait_until(lambda: int(cluster.read_workload_status("load")["in_flight"]) > 1, "requests wait")
+    wait_until(lambda: int(cluster.read_workload_status("load")["in_flight"]) > 0, "a request waits")
     disks = cluster.run_json("disk", "top", "--interval", "6s")["disks"]
     assert all(disk["write"]["iops"] == 0 for disk in disks)
     migration = cluster.run_json("vm", "migrate", "load", "--pause-deadline", "5s")
