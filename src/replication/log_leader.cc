@@ -356,8 +356,10 @@ std::vector<wire::LogResponse> LogLeader::list_rejections() const {
 }
 
 bool LogLeader::has_accepting_quorum() const {
-  return replicas_.has_quorum(
-      [&](const RemoteReplica& replica) { return !get_sender(replica).get_rejection(); });
+  // Between two epochs, no replica has rejected the next one.
+  return senders_.empty() || replicas_.has_quorum([&](const RemoteReplica& replica) {
+    return !get_sender(replica).get_rejection();
+  });
 }
 
 Duration LogLeader::get_commit_latency() const {

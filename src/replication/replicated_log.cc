@@ -113,6 +113,8 @@ Task<Result<>> ReplicatedLog::recover_and_start_epoch(Epoch epoch, Duration stra
 }
 
 Task<Result<Future<Result<>>>> ReplicatedLog::continue_at_epoch(Epoch epoch) {
+  // The leader has no senders until start_epoch.
+  defer_appends();
   leader_->end_epoch();
   // For reads, which the fence would reject.
   replicas_.set_epoch(epoch);

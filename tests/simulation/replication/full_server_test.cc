@@ -1,6 +1,7 @@
 #include <numeric>
 
 #include "replication/repair/replica_calls.h"
+#include "replication/replicated_volume.h"
 #include "tests/simulation/replication/replication_cluster.h"
 
 namespace handoff::replication {
@@ -97,6 +98,36 @@ TEST_F(RefusedRecordTest, DiscardsAreAdmittedBehindARefusedBacklogUpToALimit) {
     start_discard({400});
   }
   EXPECT_ERROR(wait_for_capacity(), ErrorCode::kNoSpace);
+}
+
+// The leader has no senders while it withdraws the refused records.
+TEST_F(RefusedRecordTest, RequestsWaitForCapacityBetweenTwoEpochs) {
+  const Epoch epoch = first_host.group->get_epoch();
+  const auto discarded = start_discard(list_first_records(48));
+  const auto request_capacity = [&]() -> Task<Result<>> {
+    while (!discarded.is_ready()) {
+      CO_RETURN_IF_ERROR(
+          co_await first_host.group->get_disk(0).wait_for_capacity(0, 0, wire::TRAFFIC_CLASS_GUEST));
+      co_await sleep_for(50us);
+    }
+    co_return co_await discarded.wait();
+  };
+
+  EXPECT_OK(first_host.run(request_capacity(), 10s));
+  EXPECT_GT(first_host.group->get_epoch(), epoch);
+}
+
+TEST_F(RefusedRecordTest, OwnerSurvivesALateFenceBetweenTwoEpochs) {
+  const Epoch epoch = first_host.group->get_epoch();
+  const auto discarded = start_discard(list_first_records(48));
+  ReplicatedLog& log = *static_cast<ReplicatedVolume&>(first_host.group->get_disk(0)).get_logs().front();
+  ASSERT_TRUE(simulation.run_until([&] { return log.get_replicas().get_epoch() > epoch; }, 10s));
+  partition_servers(first_host, {1, 2});
+  fence_replica(0, epoch + 100);
+  simulation.run_for(2s);
+  heal_and_drop_traffic(first_host);
+
+  EXPECT_OK(first_host.run(discarded.wait(), 30s));
 }
 
 TEST_F(RefusedRecordTest, DiscardStartsNoEpochWithoutAQuorum) {
