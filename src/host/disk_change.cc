@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/common/guards.h"
 #include "base/common/names.h"
 #include "base/io/combinators.h"
 #include "base/io/race.h"
@@ -52,7 +53,9 @@ Task<Result<>> write_back_disks(attachment::DiskSet& disks) {
 Task<Result<>> quiesce_and_flush(attachment::Attachment& attachment) {
   co_await attachment.get_access().quiesce_requests();
   co_await attachment.get_access().wait_for_reads();
-  CO_RETURN_IF_ERROR(co_await attachment.get_disks().flush());
+  if (is_guard_enabled("seal_flush")) {
+    CO_RETURN_IF_ERROR(co_await attachment.get_disks().flush());
+  }
   // The committed positions become the ends of the removed logs.
   CO_RETURN_IF_ERROR(co_await attachment.get_ownership().wait_for_commits());
   co_return co_await attachment.get_ownership().wait_until_serving();

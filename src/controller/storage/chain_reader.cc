@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/common/guards.h"
 #include "base/common/ranges.h"
 #include "base/io/combinators.h"
 
@@ -268,7 +269,7 @@ class ChainReader {
     }
     for (Result<Chunks>& chunks : co_await collect_results(std::move(reads))) {
       CO_RETURN_IF_ERROR(chunks);
-      if (get_lower_volumes().empty()) {
+      if (get_lower_volumes().empty() || !is_guard_enabled("changed_zero_extents")) {
         std::erase_if(*chunks, [](const v1::DataChunk& chunk) { return chunk.zero_length() > 0; });
       }
       std::ranges::move(*chunks, std::back_inserter(chunks_));

@@ -30,6 +30,8 @@ BURST_INTERVALS_SECONDS = (0, 0, 0.02, 0.5)
 # enough to reach the lowest level of the index and to be relocated by garbage collection.
 COLD_REGION = range(32768, 32768 + 16384)
 COLD_WRITE_SECTOR_COUNTS = (1, 1, 2, 8)
+# Nothing writes it, so reads of it are cache hits.
+PROBE_SECTOR = 65536
 
 
 def encode_sector(disk_name, sector, version):
@@ -70,13 +72,16 @@ def wait_for_replies(export):
 class ExportClient:
     """Runs until it is stopped, whoever owns the disk. Like QEMU, it reconnects silently."""
 
+    # Of each connection.
+    requests_per_second = 500
+
     def __init__(self, disk_name, history, version_counter, seed, has_bursts):
         self.disk_name = disk_name
         self.history = history
         self.version_counter = version_counter
         self.regions = REGIONS + [COLD_REGION] + [BURST_REGION] * has_bursts
         self.stop_event = threading.Event()
-        self.executor = ThreadPoolExecutor(len(self.regions))
+        self.executor = ThreadPoolExecutor(len(self.regions) + 1)
         self.futures = [self.executor.submit(self.run_connection, region, random.Random(f"{seed} {region}"))
                         for region in self.regions]
 
@@ -103,7 +108,9 @@ class ExportClient:
 
     def send_random_requests(self, export, region, generator):
         next_sector = region.start
-        while not self.stop_event.wait(generator.expovariate(500)) and export.aio_is_ready():
+        while not self.stop_event.wait(generator.expovariate(self.requests_per_second)):
+            if not export.aio_is_ready():
+                return
             operation = select_operation(generator)
             is_cold_write = region is COLD_REGION and operation not in ("read", "block_status")
             sector_count = generator.choice(COLD_WRITE_SECTOR_COUNTS if is_cold_write else SECTOR_COUNTS)
@@ -162,3 +169,23 @@ class ExportClient:
             request.operation, request.versions = "write", (ZERO_VERSION,) * sector_count
             getattr(export, f"aio_{operation}")(byte_count, offset, complete_request, flags)
         return request
+
+
+class ProbingClient(ExportClient):
+    """On a host without storage, each random connection soon waits for a flush or a miss. The additional one
+    only has cache hits, so it shows whether that host still serves after a takeover."""
+
+    requests_per_second = 100
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.futures.append(self.executor.submit(self.send_probes))
+
+    def send_probes(self):
+        while not self.stop_event.is_set():
+            with contextlib.suppress(nbd.Error):
+                export = connect_to_export({"nbd_uri": self.history.uri})
+                while not self.stop_event.wait(0.02) and export.aio_is_ready():
+                    self.start_request(export, "read", PROBE_SECTOR, 8)
+                    wait_for_replies(export)
+            self.stop_event.wait(0.1)

@@ -20,6 +20,10 @@ STALE_OWNER_SECONDS = 5
 
 
 class DiskOperator:
+    sizes = ("33G", "16T")
+    client_class = ExportClient
+    incoming_share = 0.6
+
     def __init__(self, cluster, name, generator, recovery_times, has_bursts=False):
         self.cluster = cluster
         self.name = name
@@ -38,7 +42,7 @@ class DiskOperator:
         self.transfer_hosts = set()
         self.is_detach_requested = False
         self.counts = collections.Counter()
-        cluster.run_json("disk", "create", name, "--size", generator.choice(["33G", "16T"]), "--base", "base")
+        cluster.run_json("disk", "create", name, "--size", generator.choice(self.sizes), "--base", "base")
 
     def run_command(self, verb, *arguments):
         """Returns the JSON document, or None after a failure."""
@@ -53,8 +57,8 @@ class DiskOperator:
         return None if "error" in document else document
 
     def start_client(self, host, uri):
-        self.clients.append(ExportClient(self.name, ExportHistory(host, uri), self.version_counter,
-                                         self.generator.random(), self.has_bursts))
+        self.clients.append(self.client_class(self.name, ExportHistory(host, uri), self.version_counter,
+                                              self.generator.random(), self.has_bursts))
         return self.clients[-1]
 
     def set_owner(self, client):
@@ -126,7 +130,7 @@ class DiskOperator:
     def run_step(self):
         host = self.select_other_host()
         incoming = None
-        if self.generator.random() < 0.6:
+        if self.generator.random() < self.incoming_share:
             if attachment := self.run_command("attach", "--host", host, "--incoming"):
                 incoming = self.start_client(host, attachment["nbd_uri"])
         time.sleep(self.generator.uniform(0, 0.4))

@@ -150,3 +150,14 @@ def find_violations(histories):
     """Returns (kind, description) pairs. `histories` is in the order in which the exports could be owners."""
     return [*find_wrong_reads(histories), *find_concurrent_owners(histories),
             *find_invalid_responses(histories), *find_disconnections(histories)]
+
+
+def find_exceeded_limits(histories, write_iops):
+    """Each pause and each snapshot releases the delayed replies, so the bound is 1.5 times the limit."""
+    for history in histories:
+        writes = [request for request in history.requests
+                  if request.operation == "write" and not request.error]
+        if writes:
+            seconds = max(write.end_time for write in writes) - min(write.start_time for write in writes)
+            if len(writes) > 1.5 * write_iops * seconds + 25:
+                yield "exceeded_limit", f"{history.uri}: write_count={len(writes)} seconds={seconds:.2f}"
