@@ -34,5 +34,5 @@ its port from the bridge. Unpacking took 43 s. With the databases on tmpfs and c
 | An aborted migration is `cancelled`. | Nova reports `failed` if libvirt's job has ended before its next poll. |
 | Nova's downtime steps are harmless, because `handoff-host` replaces the limit every 100 ms. | Nova sets 50 ms when it first sees the job. A small guest's first pass ended before the replacement, QEMU 7.2 began a second pass, and the guard of the single pass aborted the migration. The driver now omits Nova's steps. |
 | Separate namespaces make concurrent clouds independent. | MariaDB names temporary tables in `/tmp` by PID, and two instances had the same one. |
-| The check of the destination's bridges would refuse a bridge that Nova creates just before the migration. | Nova waits until Neutron's Linux bridge agent has set it up, and the migrations pass. |
+| The check of the destination's bridges is harmless, because Nova waits for Neutron's agent. Three migrations passed. | The fourth found a bridge without its uplink, and was refused. `handoff` no longer checks the bridges of an externally managed VM. |
 | Glance keeps its files under `state_path`. | Two stores default to `/var/lib/glance`, outside the private mounts. |
