@@ -112,15 +112,16 @@ TEST_F(LayerTest, UncachedReadIsOneRequestAtAnyDepth) {
   EXPECT_EQ(count_allocation_reads(), 100);
 }
 
-TEST_F(LayerTest, OldestVolumeIsReadInOneRequestAroundTheLayersSectors) {
+TEST_F(LayerTest, ReadOfTheOldestVolumeSpansOnlySmallHiddenRanges) {
   MemoryVolume& layer = add_layer();
   for (const uint64_t index : {2, 5, 9}) {
     layer.set_version(get_block_range(index), 1);
   }
+  layer.set_version(get_block_range(16, 8), 1);
   TestDisk disk(host, volume, chain);
 
-  EXPECT_EQ(disk.read_versions(get_block_range(0, 16)), list_versions(get_block_range(0, 16)));
-  EXPECT_THAT(base->reads, ElementsAre(get_block_range(0, 16)));
+  EXPECT_EQ(disk.read_versions(get_block_range(0, 32)), list_versions(get_block_range(0, 32)));
+  EXPECT_THAT(base->reads, ElementsAre(get_block_range(0, 16), get_block_range(24, 8)));
 }
 
 TEST_F(LayerTest, ClonesShareTheMapAndAllChainsShareTheBlocksOfAVolume) {

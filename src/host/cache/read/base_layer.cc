@@ -9,6 +9,8 @@ struct BaseLayer::FillCompletion {
   Stripe& stripe;
   std::list<Fill>::iterator fill;
   std::optional<FillResult> result;
+  // Set while the fill's task completes it. That runtime's waiters then need no wake-up from a system call.
+  Runtime* current_runtime = nullptr;
 
   ~FillCompletion() {
     std::unique_lock lock(stripe.mutex);
@@ -19,7 +21,11 @@ struct BaseLayer::FillCompletion {
       result = make_error(ErrorCode::kCancelled, "the disk that was reading the base image was closed");
     }
     for (const auto& [runtime, future] : waiters) {
-      runtime->post([future, value = *result] { future.set_value(value); });
+      if (runtime == current_runtime) {
+        future.set_value(*result);
+      } else {
+        runtime->post([future, value = *result] { future.set_value(value); });
+      }
     }
   }
 };
@@ -132,7 +138,8 @@ void BaseLayer::start_read(CacheShard& shard, TaskScope& scope, const Image& ima
   for (ByteRange range : ranges) {
     while (range.length > 0) {
       const ByteRange part = take_aligned_prefix(range, kChunkSize);
-      if (!chunk_parts.empty() && chunk_parts.front().offset / kChunkSize != part.offset / kChunkSize) {
+      if (!chunk_parts.empty() && (chunk_parts.front().offset / kChunkSize != part.offset / kChunkSize ||
+                                   part.offset - chunk_parts.back().end() > kMaxFillGapSize)) {
         start_chunk_read(shard, scope, image, chunk_parts, target, pending);
         chunk_parts.clear();
       }
@@ -185,6 +192,8 @@ Task<> BaseLayer::run_fill(CacheShard& shard, Image image, ReadAccounting accoun
     });
     shard.publish_memory_usage();
   }
+  completion->current_runtime = &shard.get_runtime();
+  completion.reset();
 }
 
 void BaseLayer::fill_range(const Image& image, ByteRange range, const std::byte* data,

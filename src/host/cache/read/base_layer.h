@@ -66,6 +66,8 @@ class BaseLayer {
 
  private:
   static constexpr uint64_t kChunkSize = 256 * kKiB;
+  // Reading this many unneeded bytes costs about as much as another request.
+  static constexpr uint64_t kMaxFillGapSize = 16 * kKiB;
 
   struct Fill {
     uint64_t image_address = 0;

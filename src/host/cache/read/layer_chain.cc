@@ -102,7 +102,7 @@ void LayerChain::start_read(ByteRange range, const ReadTarget& target, ChainRead
       pending.fills.push_back({std::move(read), image.store});
     }
   };
-  // The oldest volume usually has most of the data, so its fills span what the others hide.
+  // The oldest volume usually has most of the data, so its fills span the small ranges that others hide.
   RangeList oldest_parts;
   state_->visit_range(
       range,
