@@ -3,6 +3,7 @@
 
 stall: the longest time without a completed write during a snapshot, and the first writes after it.
 reads: uncached reads of a disk with many snapshots, and of one without, which have had the same writes.
+pause: the pause of a stand-in guest with many snapshots, and of one without.
 """
 
 import argparse
@@ -11,7 +12,6 @@ import json
 import os
 import random
 import statistics
-import subprocess
 import tempfile
 import threading
 import time
@@ -22,6 +22,7 @@ import nbd
 
 from data_path.fio import make_nbd_target, run_fio
 from data_path.system import MIB, run_command
+from measure_miss_cpu import read_cpu_seconds
 
 BLOCK_SIZE = 4096
 INITIAL_DATA = os.urandom(MIB)
@@ -36,12 +37,17 @@ class Cluster:
         run_command(self.program, "cluster", "up", "--dir", self.directory, "--hosts=2",
                     "--host-option=cache-size=8GiB", "--host-option=max-dirty-age=10m",
                     "--host-option=max-dirty-per-disk=5GiB", "--storage-option=capacity=16GiB")
-        stack.callback(subprocess.run, [self.program, "cluster", "down", "--dir", self.directory, "--timeout=0s"],
-                       stdout=subprocess.DEVNULL)
+        stack.callback(run_command, self.program, "cluster", "down", "--dir", self.directory, "--timeout=0s")
 
     def run_cli(self, *arguments: object) -> Any:
         return json.loads(run_command(self.program, "--config", self.directory / "config.toml", "--json",
                                       *arguments))
+
+    def read_cpu_seconds(self) -> float:
+        """Of the hosts and the storage servers."""
+        return read_cpu_seconds([node.get("daemon_pid") or node["pid"]
+                                 for node in self.run_cli("cluster", "status")["nodes"]
+                                 if node["role"] in ("host", "storage")])
 
     def attach_disk(self, name: str, host_name: str = "host-0") -> str:
         return str(self.run_cli("disk", "attach", name, "--host", host_name)["nbd_uri"])
@@ -145,14 +151,17 @@ def measure_reads(cluster: Cluster, options: argparse.Namespace) -> None:
         "sequential_1MiB_depth_4": {"rw": "read", "bs": MIB, "iodepth": 4}}
     for _ in range(options.runs):
         for workload_name, workload in workloads.items():
-            rates = {}
+            rates, cpu_seconds = {}, {}
             for name in ("plain", "layered"):
+                target = make_nbd_target(cluster.attach_without_cache(name))
+                initial_seconds = cluster.read_cpu_seconds()
                 # fio reads no block twice.
-                rates[name] = run_fio([make_nbd_target(cluster.attach_without_cache(name))], size=size,
-                                      **workload).get_mib_per_second()
+                rates[name] = run_fio([target], size=size, **workload).get_mib_per_second()
+                cpu_seconds[name] = cluster.read_cpu_seconds() - initial_seconds
                 cluster.run_cli("disk", "detach", name)
             print(f"workload={workload_name} plain_mib_s={rates['plain']:.1f}",
-                  f"layered_mib_s={rates['layered']:.1f} ratio={rates['layered'] / rates['plain']:.2f}", flush=True)
+                  f"layered_mib_s={rates['layered']:.1f} ratio={rates['layered'] / rates['plain']:.2f}",
+                  f"cpu_ratio={cpu_seconds['layered'] / cpu_seconds['plain']:.2f}", flush=True)
     compare_contents(cluster, size)
 
 
@@ -163,10 +172,26 @@ def compare_contents(cluster: Cluster, size: int) -> None:
             raise SystemExit(f"the disks differ: offset={offset}")
 
 
+def measure_pauses(cluster: Cluster, options: argparse.Namespace) -> None:
+    pauses: dict[str, list[float]] = {"plain": [], "layered": []}
+    for name in pauses:
+        cluster.run_cli("disk", "create", name, "--size", options.disk_mib * MIB)
+        cluster.run_cli("vm", "create", name, "--host", "host-0", "--disk", name, "--driver", "workload",
+                        "--workload=requests_per_second=1000")
+    for index in range(options.layers):
+        cluster.run_cli("snapshot", "create", f"snapshot-{index}", "--vm", "layered")
+    for host_name in ["host-1", "host-0"] * 5 * options.runs:
+        for name, values in pauses.items():
+            values.append(cluster.run_cli("vm", "migrate", name, "--to", host_name)["pause_ms"])
+    for name, values in pauses.items():
+        print(f"disk={name} migration_count={len(values)} median_pause_ms={statistics.median(values):.1f}",
+              f"max_pause_ms={max(values):.1f}")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program_directory", type=Path, metavar="BIN_DIR")
-    parser.add_argument("measurement", choices=("stall", "reads"))
+    parser.add_argument("measurement", choices=("stall", "reads", "pause"))
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--dirty-mib", type=int, default=2048)
     parser.add_argument("--writers", nargs="+", choices=WRITERS, default=list(WRITERS))
@@ -175,9 +200,10 @@ def main() -> None:
     parser.add_argument("--changed-percent", type=float, default=0.5, help="of the disk, in each layer")
     parser.add_argument("--extent-kib", type=int, default=64, help="of each of those writes")
     options = parser.parse_args()
-    if options.measurement == "reads":
+    if options.measurement != "stall":
+        measure = measure_reads if options.measurement == "reads" else measure_pauses
         with contextlib.ExitStack() as stack:
-            measure_reads(Cluster(options.program_directory, stack), options)
+            measure(Cluster(options.program_directory, stack), options)
         return
     for writer_name in options.writers * options.runs:
         with contextlib.ExitStack() as stack:
