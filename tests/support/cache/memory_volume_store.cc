@@ -155,6 +155,9 @@ Task<Result<replication::VolumeContents>> MemoryVolumeStore::read(ByteRange rang
   reads.push_back(range);
   replication::VolumeContents contents = volume_.get_contents(range);
   co_await read_control.wait_for_completion();
+  if (is_deleted) {
+    co_return make_error(ErrorCode::kNotFound, "the volume was deleted");
+  }
   if (intersect_ranges(range, corrupt_range).length > 0) {
     co_return make_error(ErrorCode::kCorruption, "no intact copy: offset={}", corrupt_range.offset);
   }

@@ -103,6 +103,8 @@ class MemoryVolumeStore final : public replication::VolumeStore {
   bool is_owner = true;
   // A read that overlaps it fails with kCorruption.
   ByteRange corrupt_range{};
+  // Reads of data fail with kNotFound.
+  bool is_deleted = false;
 
   std::vector<ByteRange> reads;
   size_t allocation_read_count = 0;

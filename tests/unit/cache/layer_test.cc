@@ -183,6 +183,20 @@ TEST_F(LayerTest, ReadInFlightIsRepeatedOnTheMergedChain) {
   EXPECT_EQ(disk.run_task(read.wait()), list_versions(get_block_range(0, 3)));
 }
 
+TEST_F(LayerTest, ReadOfADeletedLayerWaitsForTheNextChain) {
+  add_layer().set_version(get_block_range(0), 1);
+  stores.back()->is_deleted = true;
+  TestDisk disk(host, volume, chain);
+  EXPECT_ERROR(disk.run_task(disk.disk.read(get_block_range(0))), ErrorCode::kNotFound);
+  const auto read = disk.start_task(disk.read_versions_async(get_block_range(0)));
+  simulation.run_for(1min);
+
+  chain = {base};
+  add_layer().set_version(get_block_range(0), 1);
+  disk.disk.replace_chain(chain);
+  EXPECT_THAT(disk.run_task(read.wait()), has_version(1));
+}
+
 TEST_F(LayerTest, NextOverlayKeepsTheCleanBlocksAndReadsEvictedOnesFromTheLayer) {
   TestHost small_host = create_host({.capacity_bytes = kMiB});
   MemoryVolume& layer = add_layer();

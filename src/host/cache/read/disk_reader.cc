@@ -68,6 +68,9 @@ Task<Result<BufferList>> DiskReader::read(ByteRange range) {
       }
     }
     Result<> result = co_await finish_read(std::exchange(misses, {}), target);
+    if (!result && get_generation() == generation) {
+      co_await base_.wait_for_replacement(result.error());
+    }
     if (get_generation() == generation) {
       CO_RETURN_IF_ERROR(std::move(result));
     } else {
@@ -128,6 +131,9 @@ Task<Result<std::vector<Extent>>> DiskReader::get_block_status(ByteRange range, 
   while (true) {
     const uint64_t generation = get_generation();
     auto extents = co_await read_block_status(range, max_entry_count);
+    if (!extents && get_generation() == generation) {
+      co_await base_.wait_for_replacement(extents.error());
+    }
     if (get_generation() != generation) {
       continue;
     }

@@ -4,6 +4,7 @@ namespace handoff::cache {
 namespace {
 
 constexpr size_t kMaxRangesPerGeneration = 8192;
+constexpr Duration kChainReplacementTimeout = 2min;
 
 }  // namespace
 
@@ -63,6 +64,13 @@ void LayerChain::replace_volumes(VolumeChain volumes) {
   fills_.cancel_all();
   state_ = std::make_shared<State>(shard_, std::move(volumes));
   ++generation_;
+  replaced_.notify_all();
+}
+
+Task<> LayerChain::wait_for_replacement(Error error) {
+  if (error.code == ErrorCode::kNotFound && state_->images.size() > 1) {
+    co_await replaced_.wait_until(get_time() + kChainReplacementTimeout);
+  }
 }
 
 Task<> LayerChain::load_map() {

@@ -41,6 +41,9 @@ class LayerChain {
   void replace_volumes(VolumeChain volumes);
   // Changes with the volumes. A read that spans a change may have failed for a volume that was deleted.
   uint64_t get_generation() const { return generation_; }
+  // Follows a read that has failed with `error`. If a merge may have deleted a volume, it waits for the next
+  // generation, which the controller sends once it knows that this host has the disk.
+  Task<> wait_for_replacement(Error error);
   // Returns when the background load of the map has ended, with any result.
   Task<> load_map();
 
@@ -86,6 +89,7 @@ class LayerChain {
   std::shared_ptr<State> state_;
   uint64_t size_ = 0;
   uint64_t generation_ = 0;
+  Condition replaced_;
   RangeSet recent_uses_;
   RangeSet older_uses_;
   // A fill ends with its disk, because only a disk receives the changes of a volume's layout.
