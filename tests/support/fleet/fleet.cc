@@ -260,6 +260,9 @@ Task<Result<v1::Migration>> Fleet::migrate_vm(const VmOracle& vm, std::string de
 Task<Result<wire::GroupStatus>> Fleet::take_over_vm(const VmOracle& vm, const SimulatedHost& host) {
   vms.at(vm.name).bypassed_host_names.insert(host.get_name());
   CO_ASSIGN_OR_RETURN(const auto disk, co_await call_with_name<v1::Disk>("GetDisk", get_disk_name(vm, 0)));
+  if (std::cmp_less(disk.layout().disks_size(), vm.disks.size())) {
+    co_return make_error(ErrorCode::kNotFound, "the VM is deleted, so its disks are in separate groups");
+  }
   wire::OpenGroupRequest request;
   *request.mutable_layout() = disk.layout();
   *request.mutable_vm() = get_vm_spec(vm);
