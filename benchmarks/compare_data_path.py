@@ -26,7 +26,7 @@ from data_path.workloads import Workloads, measure_device, measure_nbdkit
 SYSTEMS = ["handoff-tls", "handoff", "ceph", "nbdkit", "device"]
 # In execution order: the scattered writes fragment the disks for the rows after them.
 ROWS = ["sequential", "read", "flush", "scattered", "fragmented-read", "loaded-flush", "verify", "recovery",
-        "clone", "hit", "storm", "cache-memory", "listing"]
+        "clone", "snapshot", "hit", "storm", "cache-memory", "listing"]
 
 
 class HelpFormatter(argparse.ArgumentDefaultsHelpFormatter, argparse.RawDescriptionHelpFormatter):
@@ -63,6 +63,7 @@ def list_measurements(system: Handoff | Ceph) -> dict[str, Callable[[], Metrics]
         "fragmented-read": workloads.measure_fragmented_reads,
         "verify": workloads.verify_data,
         "clone": workloads.measure_clone,
+        "snapshot": workloads.measure_snapshot,
         "hit": workloads.measure_cache_hits,
     }
     if isinstance(system, Ceph):

@@ -106,6 +106,13 @@ class Ceph(System):
     def create_clone(self, name: str, image_name: str, size: int) -> None:
         run_command("rbd", "clone", f"{image_name}@base", name)
 
+    def create_snapshot(self, name: str, disk_name: str) -> None:
+        run_command("rbd", "snap", "create", f"{disk_name}@{name}")
+
+    def clone_snapshot(self, name: str, snapshot_name: str, disk_name: str) -> None:
+        run_command("rbd", "snap", "protect", f"{disk_name}@{snapshot_name}")
+        run_command("rbd", "clone", f"{disk_name}@{snapshot_name}", name)
+
     def open_disk(self, name: str, needs_cache: bool = False) -> Target:
         return ["--ioengine=rbd", f"--pool={POOL_NAME}", f"--rbdname={name}",
                 f"--clientname={'cached' if needs_cache else 'admin'}"]

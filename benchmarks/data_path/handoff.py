@@ -61,6 +61,12 @@ class Handoff(System):
     def create_clone(self, name: str, image_name: str, size: int) -> None:
         self.run_cli("disk", "create", name, "--size", size, "--base", image_name)
 
+    def create_snapshot(self, name: str, disk_name: str) -> None:
+        self.run_cli("snapshot", "create", name, "--disk", disk_name)
+
+    def clone_snapshot(self, name: str, snapshot_name: str, disk_name: str) -> None:
+        self.run_cli("disk", "create", name, "--snapshot", snapshot_name)
+
     def open_disk(self, name: str, needs_cache: bool = False) -> Target:
         if name in self.attached_disks:
             self.run_cli("disk", "detach", name)

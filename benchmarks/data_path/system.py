@@ -62,6 +62,14 @@ class System(abc.ABC):
         """Create a clone of an image whose size is `size`."""
 
     @abc.abstractmethod
+    def create_snapshot(self, name: str, disk_name: str) -> None:
+        """Create a snapshot of a disk."""
+
+    @abc.abstractmethod
+    def clone_snapshot(self, name: str, snapshot_name: str, disk_name: str) -> None:
+        """Create a clone of a snapshot of the disk `disk_name`."""
+
+    @abc.abstractmethod
     def open_disk(self, name: str, needs_cache: bool = False) -> Target:
         """Return the disk with an empty client cache."""
 

@@ -191,6 +191,11 @@ class Workloads:
         result = self.run_writes(self.open_disks(1), rw="randwrite", bs=4 * KIB, fsync=1)
         return {FLUSH_LABEL: result.get_mean_ms()}
 
+    def run_first_writes(self, target: Target) -> FioResult:
+        size = self.settings.disk_size
+        return run_fio([target], rw=f"write:{CLONE_WRITE_STRIDE - 4 * KIB}", bs=4 * KIB, size=size,
+                       io_size=size // CLONE_WRITE_STRIDE * 4 * KIB, fsync=1)
+
     def measure_clone(self) -> Metrics:
         size = self.settings.disk_size
         path = self.system.directory / "image.raw"
@@ -198,10 +203,32 @@ class Workloads:
         import_seconds = measure_seconds(lambda: self.system.import_image("image", path))
         path.unlink()
         self.system.create_clone("clone", "image", size)
-        result = run_fio([self.system.open_disk("clone")], rw=f"write:{CLONE_WRITE_STRIDE - 4 * KIB}",
-                         bs=4 * KIB, size=size, io_size=size // CLONE_WRITE_STRIDE * 4 * KIB, fsync=1)
+        result = self.run_first_writes(self.system.open_disk("clone"))
         return {"First write to a clone + flush, mean ms": result.get_mean_ms(),
                 "Image import, MiB/s": size / MIB / import_seconds}
+
+    def measure_snapshot(self) -> Metrics:
+        """Each read has a snapshot of new data, because a host keeps the blocks of a clone that it closes."""
+        size = self.settings.disk_size
+        self.system.create_disk("origin", size)
+        target = self.system.open_disk("origin")
+
+        def read_clone(name: str, **options: object) -> FioResult:
+            self.overwrite_disks([target], pass_count=1)
+            self.system.create_snapshot(name, "origin")
+            self.system.clone_snapshot(name, name, "origin")
+            self.system.drop_server_caches()
+            return run_fio([self.system.open_disk(name)], size=size, runtime=self.settings.duration_seconds,
+                           **options)
+
+        sequential_reads = read_clone("sequential", rw="read", **SEQUENTIAL)
+        random_reads = read_clone("random", rw="randread", **SCATTERED)
+        self.overwrite_disks([target], pass_count=1)
+        creation_seconds = measure_seconds(lambda: self.system.create_snapshot("last", "origin"))
+        return {"Snapshot creation, ms": 1e3 * creation_seconds,
+                "First write after a snapshot + flush, mean ms": self.run_first_writes(target).get_mean_ms(),
+                "Cold sequential read of a clone, MiB/s": sequential_reads.get_mib_per_second(),
+                "Cold random read of a clone, IOPS": random_reads.get_iops()}
 
     def measure_cache_hits(self) -> Metrics:
         names = [f"cached-{index}" for index in range(CACHED_DISK_COUNT)]
