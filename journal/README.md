@@ -93,6 +93,7 @@ Add each new entry to this index. The grouping is model-labelled.
 - [Pacing, ordering and finishing repairs](decisions/repair-pacing-and-salvage.md)
 - [Separating the scheduling of repairs from their execution](decisions/repair-scheduling-and-execution.md)
 - [Failure domains](decisions/failure-domains.md)
+- [Sealing a running disk, and reading through its layers](decisions/seals-and-layer-reads.md)
 - [Deleting a snapshot: merging layers behind running hosts](decisions/layer-merges.md)
 
 ### The controller and the catalog
