@@ -55,4 +55,7 @@ Neither lost data. The directed tests missed both, and a few hundred random seed
   It now counts the new overlay as known and empty. That also lets a seal proceed on two virtual servers.
 - A takeover that the controller did not know had a chain whose logs a merge then deleted, and its guest got `EIO`. Such a read now waits for the next chain.
 
+A directed test with a second seed showed a stall of 98 ms on a link of 100 MiB/s. The convergence had measured its minimum latency behind the queue of the preceding flush, so 3 MB counted as converged, and the third
+replica's share of that delayed the reacquisition. The owner now continues until the estimated flush takes 8 ms, for at most 2 s. 80 seeds then stayed below 50 ms. The figures of the stall above predate this.
+
 A review found that each volume takes one of the 2^20 address ranges of the shared cache, for the lifetime of the region. Hourly snapshots of 128 disks would have wrapped around within a year, and served another layer's blocks. Ranges without blocks are now reused.

@@ -110,10 +110,22 @@ Task<Result<>> DiskSet::converge_writeback() {
       [this] { std::ranges::for_each(caches_, &cache::CachedDisk::stop_convergence); });
   // Unlike the convergence, a flush fails if a server is full.
   CO_RETURN_IF_ERROR(co_await flush());
-  while (get_writeback_status().dirty_bytes > 0 && !get_writeback_status().is_converged) {
+  // The first target may include the queue that the flush has built. It shrinks with that queue, unless
+  // storage is slow in itself.
+  constexpr Duration kShortFlushDuration = 8ms;
+  constexpr Duration kMaxSettlingDuration = 2s;
+  for (TimePoint deadline = kNoDeadline;;) {
+    const cache::WritebackStatus status = get_writeback_status();
+    if (status.is_converged) {
+      deadline = std::min(deadline, get_time() + kMaxSettlingDuration);
+    }
+    if (status.dirty_bytes == 0 ||
+        (status.is_converged &&
+         (status.estimated_flush_duration <= kShortFlushDuration || get_time() >= deadline))) {
+      co_return {};
+    }
     co_await sleep_for(flow::kMaxReplyInterval);
   }
-  co_return {};
 }
 
 Task<Result<>> DiskSet::check_free_space() { return run_on_caches(&cache::CachedDisk::check_free_space); }

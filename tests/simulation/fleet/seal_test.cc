@@ -210,6 +210,7 @@ TEST(SealFleetTest, StallDoesNotDependOnTheDirtyData) {
   SealFleet fleet(options, {.controller_count = 1,
                             .host_network_bytes_per_second = kRate,
                             .cache = {.capacity_bytes = 128 * kMiB}});
+  fleet.simulation.run_for(500ms);
   // Its flush would take more than 200 ms.
   ASSERT_GT(fleet.fetch_status(fleet.source).cache().dirty_bytes(), kRate / 5);
 
