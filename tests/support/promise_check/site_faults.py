@@ -4,6 +4,7 @@ import collections
 import contextlib
 import math
 import os
+import re
 import signal
 import time
 
@@ -14,6 +15,7 @@ from promise_check.faults import FaultInjector, log_event
 ZONE_COUNT = 3
 # The last one outlasts the restart of a host's VMs elsewhere.
 OUTAGE_DURATIONS_SECONDS = (0.3, 1, 3.5, 7, 7, 25)
+DECLARE_LOST_DELAY_SECONDS = 30
 
 
 def get_daemon_key(host):
@@ -31,6 +33,24 @@ class SiteFaultInjector(FaultInjector):
     def run_round(self):
         self.kinds.append(self.kinds.pop(0))
         self.kinds[-1]()
+
+    def wait_for_repairs(self):
+        """A log with one quarantined and one unconfirmed replica may wait for `storage declare-lost`.
+
+        The servers' reports can be too old to show the second before the next rollback causes the first.
+        """
+        deadline = time.monotonic() + DECLARE_LOST_DELAY_SECONDS
+
+        def follow_status():
+            if time.monotonic() > deadline:
+                status = self.cluster.run_text("cluster", "status", exit_code=None).stdout
+                for name in set(re.findall(r"run 'handoff storage declare-lost (\S+)'", status)):
+                    log_event(self.cluster, f"declare-lost {name} after {status}")
+                    self.counts["declare_lost"] += 1
+                    self.cluster.run_json("storage", "declare-lost", name, exit_code=None)
+
+        self.during_repairs = follow_status
+        super().wait_for_repairs()
 
     def start_outage(self, kind, names):
         """Returns its duration."""
