@@ -32,6 +32,10 @@ The first version only merged. That needs the child's size in free space, so the
 A sealed child has no such race, and discards are accepted on a full server. The controller now compares the child's size with the free space first. If it does not fit, it discards the child's ranges in the parent,
 which frees exactly what the merge would, and merges later.
 
+The seal of the overlay has a cost of its own there. In a test with servers of 256 MiB that another disk had filled, a disk with 100 MiB in its overlay could overwrite all of it. After the deletion of its
+snapshot of 1 MiB, it got `ENOSPC` at the ninth MiB, because each overwrite had become growth. If the merge does not fit, the seal now waits unless the layer has at least half as much data as the overlay, and
+the same overwrites succeed. The sizes only bound the gain: two large layers that do not overlap are still sealed for nothing. The exact overlap would cost a scan of both allocations at each retry.
+
 ## The creation is never undone
 
 The first design kept the next overlay beside the disk's volume until the owner had answered. Every user of a disk's volume would have needed a case for that state, and an abort would have had to withdraw delayed requests.

@@ -53,6 +53,8 @@ Each server already lists the live bytes of its replicas for the scan, so the li
 for a bug, so `show` asks one replica of each log. Its first version waited up to 500 ms, and a simulation test that polls `GetDisk` failed for 23 of 40 seeds:
 a listing waits for a slow device. The query now waits 20 ms, and the refresh continues without it. Adding the figures to the reports would make the leader's work grow with the writing disks.
 
+The lists showed 0 bytes for up to 30 s for a new snapshot, and for a disk whose merge had copied its data to new logs. The controller now asks once more, 3 s after it has sealed or written a layer.
+
 Each byte counts once: for the disk or snapshot that wrote it. A count of all that a disk can read would bill a base image to each clone.
 
 ## The overcommit limit

@@ -123,7 +123,7 @@ Task<Result<>> ExportSource::select_disk() {
     CO_RETURN_IF_ERROR(check_is_not_sealing(inventory, *inventory.groups.at(disk->group_id)));
   }
   layout_ = build_disk_layout(inventory, disk->record);
-  pin_ = pin_chain(inventory, LayerId(disk->record.parent_layer_id()));
+  pin_ = pin_layers(inventory, LayerId(disk->record.parent_layer_id()));
   Result<> result = co_await find_committed_positions(term_.context, term_.logs, *layout_.mutable_overlay());
   if (!result && result.error().code == ErrorCode::kFailedPrecondition) {
     const auto group = co_await term_.groups.lock_group(inventory.find_disk_group(name), kShortLockTimeout);

@@ -6,6 +6,7 @@
 #include "controller/state/group_record.h"
 #include "controller/state/layer_chain.h"
 #include "controller/storage/volume_usage.h"
+#include "protocol/domain_blockers.h"
 
 namespace handoff::controller {
 namespace {
@@ -113,6 +114,16 @@ Result<std::vector<std::string>> select_disks(const Group& group, const v1::Crea
     RETURN_IF_ERROR(check_group_has_disk(group, request.disk()));
     return std::vector{request.disk()};
   }
+  // An overlay file above a handoff disk, as from `virsh snapshot-create-as`, has all of the later writes.
+  for (const std::string& blocker : group.record.vm().qemu().domain().blockers()) {
+    if (wire::is_disk_blocker(blocker)) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "a snapshot of vm {} could lack some of its writes, because {}; --disk takes a snapshot "
+          "of one handoff disk",
+          group.get_name(), blocker);
+    }
+  }
   if (group.record.disks().empty()) {
     return make_error(ErrorCode::kFailedPrecondition, "vm {} has no disk", group.get_name());
   }
@@ -191,6 +202,9 @@ Task<Result<v1::Snapshot>> create_snapshot(LeadershipTerm& term, const v1::Creat
       *group, disk_names,
       std::bind_front(add_snapshot_record, std::ref(term), std::cref(request), std::ref(attempt)));
   result = co_await term.sealer.apply_seal(*group);
+  if (const auto snapshot = resolve_snapshot(inventory, request.name())) {
+    term.usage.refresh_after_seal(list_charged_log_ids(inventory, (*snapshot)->record));
+  }
   co_await refresh_snapshot_usage(term, request.name());
   co_return check_snapshot_is_complete(inventory, request.name(), attempt,
                                        result ? "" : result.error().message);

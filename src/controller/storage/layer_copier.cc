@@ -34,7 +34,6 @@ void LayerCopier::replace_layer_volume(Layer& child, const stored::Volume& volum
   record->clear_writer_log_id();
 }
 
-// A merge may take half of a server's free space. The parent's servers stand in for those of new logs.
 Task<Result<>> LayerCopier::check_merge_fits(const Layer& child, const Layer& parent, bool is_in_place) {
   const auto child_log_ids = decode_ids<LogId>(child.record.volume().log_ids());
   const auto parent_log_ids = decode_ids<LogId>(parent.record.volume().log_ids());
@@ -43,6 +42,12 @@ Task<Result<>> LayerCopier::check_merge_fits(const Layer& child, const Layer& pa
     std::ranges::copy(parent_log_ids, std::back_inserter(copied_log_ids));
   }
   co_await refresh_used_bytes(context_, copied_log_ids);
+  co_return check_copy_fits(copied_log_ids, parent_log_ids);
+}
+
+// A merge may take half of a server's free space. The parent's servers stand in for those of new logs.
+Result<> LayerCopier::check_copy_fits(const std::vector<LogId>& copied_log_ids,
+                                      const std::vector<LogId>& parent_log_ids) const {
   std::map<ServerId, uint64_t> added_bytes;
   for (size_t index = 0; index < copied_log_ids.size(); ++index) {
     for (const ServerId server_id :
@@ -55,12 +60,29 @@ Task<Result<>> LayerCopier::check_merge_fits(const Layer& child, const Layer& pa
     if (const wire::StorageStatus& status = server.record.status();
         server.is_up() && byte_count > 0 &&
         (status.is_full() || server.get_live_bytes() + 2 * byte_count > status.capacity_bytes())) {
-      co_return make_error(ErrorCode::kNoSpace,
-                           "storage server {} lacks the space for a merge: added_bytes={}", server.get_name(),
-                           byte_count);
+      return make_error(ErrorCode::kNoSpace, "storage server {} lacks the space for a merge: added_bytes={}",
+                        server.get_name(), byte_count);
     }
   }
-  co_return {};
+  return {};
+}
+
+// After the seal, the first overwrite of each block of disk_volume needs new space, which a full server
+// refuses. The merge frees at most the parent's data.
+Task<Result<>> LayerCopier::check_seal_frees_space(stored::Volume disk_volume, stored::Volume parent) {
+  const auto disk_log_ids = decode_ids<LogId>(disk_volume.log_ids());
+  const auto parent_log_ids = decode_ids<LogId>(parent.log_ids());
+  std::vector<LogId> log_ids = disk_log_ids;
+  std::ranges::copy(parent_log_ids, std::back_inserter(log_ids));
+  co_await refresh_used_bytes(context_, log_ids);
+  if (!std::ranges::all_of(log_ids, [&](LogId log_id) { return inventory_.logs.contains(log_id); })) {
+    co_return make_error(ErrorCode::kUnavailable, "the disk was reverted or deleted: volume_id={}",
+                         disk_volume.id());
+  }
+  if (2 * sum_used_bytes(inventory_, parent_log_ids) >= sum_used_bytes(inventory_, disk_log_ids)) {
+    co_return {};
+  }
+  co_return check_copy_fits(disk_log_ids, parent_log_ids);
 }
 
 // That frees as much as the merge would, and a full server accepts it. No reader sees a difference, so the

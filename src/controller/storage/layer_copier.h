@@ -19,6 +19,9 @@ class LayerCopier {
   // sealed, neither is pinned or has a ReplacedChain, and `child` is the parent's only reference.
   Task<Result<>> merge_with_parent(Layer& child);
 
+  // Fails with kNoSpace if a seal of `disk_volume` would cost more space than a merge with `parent` can free.
+  Task<Result<>> check_seal_frees_space(stored::Volume disk_volume, stored::Volume parent);
+
   // Replaces everything below the disk's own layers by one layer. Succeeds at once if there is nothing. Fails
   // with kPending if a concurrent change has made the copy useless.
   Task<Result<>> flatten_disk(std::string disk_name, VolumeId disk_id);
@@ -32,6 +35,8 @@ class LayerCopier {
   };
 
   Task<Result<>> check_merge_fits(const Layer& child, const Layer& parent, bool is_in_place);
+  Result<> check_copy_fits(const std::vector<LogId>& copied_log_ids,
+                           const std::vector<LogId>& parent_log_ids) const;
   Task<Result<>> discard_hidden_data(const wire::VolumeLayout& child, Layer& parent);
   Result<> check_parent_is_unchanged(const Layer& child, LayerId parent_id) const;
   void replace_layer_volume(Layer& child, const stored::Volume& volume, LayerId replaced_parent_id);

@@ -28,6 +28,7 @@ Task<Result<>> LayerWriter::write_layer(stored::Layer prototype, uint64_t size, 
   CO_ASSIGN_OR_RETURN(
       const std::vector<wire::Position> positions,
       co_await write_new_volume(context_, logs_, prototype.volume(), writer_log_id, std::move(read_chunk)));
+  usage_.refresh_after_seal(decode_ids<LogId>(prototype.volume().log_ids()));
   const auto batch = inventory_.begin_batch();
   logs_.delete_log(writer_log_id);
   Layer& layer = inventory_.layers.at(layer_id);
@@ -69,6 +70,7 @@ Task<Result<stored::Volume>> LayerWriter::append_to_layer(Layer& layer, uint64_t
   const auto positions = co_await append_to_volume(context_, logs_, volume, writer_log_id, read_as_leader);
   logs_.delete_log(writer_log_id);
   CO_RETURN_IF_ERROR(positions);
+  usage_.refresh_after_seal(decode_ids<LogId>(volume.log_ids()));
   *volume.mutable_sealed_positions() = wire::encode_positions(*positions);
   co_return volume;
 }

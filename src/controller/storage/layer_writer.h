@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/storage/chunk_writer.h"
+#include "controller/storage/volume_usage.h"
 
 namespace handoff::controller {
 
@@ -10,8 +11,8 @@ class LayerWriter {
   // Runs in the batch that stores the sealed layer, and must give it a reference.
   using SealCallback = std::function<Result<>(Layer&)>;
 
-  LayerWriter(const TermContext& context, LogManager& logs)
-      : context_(context), inventory_(context.inventory), logs_(logs) {}
+  LayerWriter(const TermContext& context, LogManager& logs, UsageRefresher& usage)
+      : context_(context), inventory_(context.inventory), logs_(logs), usage_(usage) {}
 
   // Adds a layer with the fields of `prototype` and the chunks of read_chunk. Its logs are colocated with
   // those of prototype.volume, if that is set. After a failure, a cancellation or a failover it has no
@@ -27,6 +28,7 @@ class LayerWriter {
   const TermContext& context_;
   Inventory& inventory_;
   LogManager& logs_;
+  UsageRefresher& usage_;
 };
 
 // Returns the next Layer.chain_version. The wall time exceeds those that a recovery of the catalog has lost.

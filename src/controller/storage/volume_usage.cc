@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kMaxUsageQueryDelay = 20ms;
 constexpr Duration kUsageRefreshTimeout = 500ms;
+// A server counts a write at its next checkpoint.
+constexpr Duration kServerUsageDelay = 3s;
 constexpr size_t kMaxConcurrentUsageRequestCount = 16;
 
 std::vector<LogId> collect_charged_log_ids(const Inventory& inventory, const stored::Volume& volume,
@@ -115,6 +117,14 @@ Task<> UsageRefresher::refresh_for_query(std::vector<LogId> log_ids) {
     has_ended.set_value(true);
   });
   co_await has_ended.wait_until(get_time() + kMaxUsageQueryDelay);
+}
+
+void UsageRefresher::refresh_after_seal(std::vector<LogId> log_ids) {
+  tasks_.spawn([this, log_ids = std::move(log_ids)]() -> Task<> {
+    co_await sleep_for(kServerUsageDelay);
+    const Semaphore::Permit slot = co_await slots_.acquire();
+    co_await refresh_used_bytes(context_, log_ids);
+  });
 }
 
 std::optional<uint64_t> compute_max_provisioned_bytes(const TermContext& context) {

@@ -24,6 +24,8 @@ class UsageRefresher {
 
   // Waits only as long as healthy servers need. A later answer serves the next query.
   Task<> refresh_for_query(std::vector<LogId> log_ids);
+  // For logs that have just received their last record, and whose figures thus stay outdated until a scan.
+  void refresh_after_seal(std::vector<LogId> log_ids);
 
  private:
   static constexpr uint64_t kMaxRunningRefreshCount = 64;

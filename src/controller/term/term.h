@@ -69,7 +69,7 @@ struct LeadershipTerm {
   LogManager logs{context, layout_publisher, [this](LogId log_id) { repair.request_repair(log_id); }};
   ImageManager images{context, logs};
   UsageRefresher usage{context};
-  LayerWriter layer_writer{context, logs};
+  LayerWriter layer_writer{context, logs, usage};
   LayerCopier layer_copier{context, logs, layer_writer, images.get_export_read_slots()};
   RunLeases run_leases{context};
   TakeoverGate takeover_gate{context, host_client, run_leases};

@@ -35,8 +35,8 @@ Result<> DiskSealer::check_disks_can_be_sealed(const Group& group, const std::ve
         layer_count >= max_layer_count && contains_value(disk_names, name)) {
       return make_error(
           ErrorCode::kLimitExceeded,
-          "disk {} has {} layers, and the limit is {}; delete some of its snapshots, or flatten it "
-          "if it is a clone",
+          "disk {} has {} layers, and the limit is {}; delete some of its snapshots, flatten or delete the "
+          "clones of its deleted ones, or flatten it if it is a clone",
           name, layer_count, max_layer_count);
     }
   }

@@ -110,6 +110,8 @@ Task<Result<>> LayerCollector::seal_child(LayerId layer_id, std::string disk_nam
     co_return {};
   }
   CO_RETURN_IF_ERROR(check_is_not_pinned(inventory_.layers.at(layer_id)));
+  CO_RETURN_IF_ERROR(co_await copier_.check_seal_frees_space(inventory_.disks.at(disk_name).record.volume(),
+                                                             inventory_.layers.at(layer_id).record.volume()));
   CO_ASSIGN_OR_RETURN(
       const GroupLock group,
       co_await groups_.lock_group(inventory_.find_disk_group(disk_name), kCollectorLockTimeout));

@@ -272,58 +272,117 @@ TEST_F(SnapshotTest, DeletionInAnyOrderKeepsTheOtherSnapshots) {
   }
 }
 
-TEST_F(SnapshotTest, FullPoolRefusesASnapshotAndADeletionFreesIt) {
-  for (size_t index = 0; index < storage.get_server_count(); ++index) {
-    storage.get_options(index).capacity_bytes = 64 * kMiB;
-    storage.restart_server(index);
+class SmallPoolSnapshotTest : public SnapshotTest {
+ protected:
+  SmallPoolSnapshotTest() {
+    for (size_t index = 0; index < storage.get_server_count(); ++index) {
+      storage.get_options(index).capacity_bytes = 64 * kMiB;
+      storage.restart_server(index);
+    }
+    simulation.run_for(5s);
   }
-  simulation.run_for(5s);
-  const auto fill_disk = [&](const std::string& name, uint64_t size, char value) -> Result<> {
+
+  Result<> fill_disk(const std::string& name, uint64_t size, char value) {
     for (uint64_t offset = 0; offset < size; offset += kMiB) {
       RETURN_IF_ERROR(write_disk(describe_disk(name).owner(), offset, std::string(kMiB, value)));
       simulation.run_for(200ms);
     }
     return {};
-  };
-  const auto is_full = [&] {
-    return !call<v1::ClusterStatus>("GetClusterStatus").full_storage_servers().empty();
-  };
+  }
+  bool is_pool_full() { return !call<v1::ClusterStatus>("GetClusterStatus").full_storage_servers().empty(); }
+};
+
+TEST_F(SmallPoolSnapshotTest, FullPoolRefusesASnapshotAndADeletionFreesIt) {
   add_disk("d");
   add_disk("other");
   ASSERT_OK(fill_disk("d", 20 * kMiB, 'a'));
   create_snapshot("s", "d");
   ASSERT_OK(fill_disk("d", 20 * kMiB, 'b'));
   ASSERT_FALSE(fill_disk("other", 64 * kMiB, 'c'));
-  ASSERT_TRUE(wait_until(is_full));
+  ASSERT_TRUE(wait_until([&] { return is_pool_full(); }));
   EXPECT_TRUE(is_refused("CreateSnapshot", "name: 't' disk: 'd'", kNoSpace, "is full"));
   delete_snapshot("s");
   ASSERT_TRUE(wait_until([&] { return describe_disk("d").used_bytes() == 20 * kMiB; }));
-  EXPECT_TRUE(wait_until(std::not_fn(is_full)));
+  EXPECT_TRUE(wait_until([&] { return !is_pool_full(); }));
   remove_disk("other");
   ASSERT_TRUE(wait_for_layer_count(1));
   EXPECT_TRUE(export_volume("disk: 'd'") == (Chunks{{0, std::string(20 * kMiB, 'b')}}));
 }
 
-TEST_F(SnapshotTest, SnapshotCannotBeDeletedDuringItsExport) {
+TEST_F(SmallPoolSnapshotTest, DeletionOfASmallSnapshotSealsNoDiskWhileThePoolIsFull) {
+  add_disk("d");
+  add_disk("other");
+  ASSERT_OK(fill_disk("d", kMiB, 'a'));
+  create_snapshot("s", "d");
+  ASSERT_OK(fill_disk("d", 20 * kMiB, 'b'));
+  ASSERT_FALSE(fill_disk("other", 64 * kMiB, 'c'));
+  ASSERT_TRUE(wait_until([&] { return is_pool_full(); }));
+  delete_snapshot("s");
+  simulation.run_for(10s);
+  EXPECT_EQ(describe_disk("d").layer_count(), 1);
+  call("DetachDisk", "name: 'other' discard_unflushed: true");
+  call("DeleteDisk", "name: 'other'");
+  ASSERT_TRUE(wait_until([&] { return describe_disk("d").used_bytes() == 20 * kMiB; }));
+  ASSERT_TRUE(wait_for_layer_count(1));
+  EXPECT_TRUE(export_volume("disk: 'd'") == (Chunks{{0, std::string(20 * kMiB, 'b')}}));
+}
+
+TEST_F(SnapshotTest, ListsHaveTheUsedBytesOfNewLayersBeforeTheNextScan) {
+  const auto get_listed_bytes = [&] {
+    simulation.run_for(5s);
+    uint64_t used_bytes = call<v1::DiskList>("ListDisks").disks(0).used_bytes();
+    const auto list = call<v1::SnapshotList>("ListSnapshots");
+    for (const v1::Snapshot& snapshot : list.snapshots()) {
+      used_bytes += snapshot.used_bytes();
+    }
+    return used_bytes;
+  };
   add_disk("d");
   write_contents("d", "aa");
   create_snapshot("s1", "d");
-  write_contents("d", " b");
+  EXPECT_EQ(get_listed_bytes(), 2 * kBlockSize);
+  write_contents("d", " bb");
   create_snapshot("s2", "d");
-  for (Node* controller : controllers.get_nodes()) {
-    for (Node* server : storage.get_nodes()) {
-      simulation.get_topology().set_link_options(*controller, *server, LinkOptions{.delay = 30ms});
+  delete_snapshot("s1");
+  EXPECT_EQ(get_listed_bytes(), 3 * kBlockSize);
+  // This merge copies both layers to new logs.
+  call("ResizeDisk", fmt::format("name: 'd' size: {}", kLargeSize));
+  write_contents("d", "  cc");
+  delete_snapshot("s2");
+  EXPECT_EQ(get_listed_bytes(), 4 * kBlockSize);
+}
+
+class SlowExportSnapshotTest : public SnapshotTest {
+ protected:
+  // The disk "d" has "aa" in the snapshot "s1", and "ab" in "s2".
+  SlowExportSnapshotTest() {
+    add_disk("d");
+    write_contents("d", "aa");
+    create_snapshot("s1", "d");
+    write_contents("d", " b");
+    create_snapshot("s2", "d");
+  }
+
+  void start_export(std::string request) {
+    for (Node* controller : controllers.get_nodes()) {
+      for (Node* server : storage.get_nodes()) {
+        simulation.get_topology().set_link_options(*controller, *server, LinkOptions{.delay = 30ms});
+      }
     }
+    for (uint64_t offset = 0; offset < kGiB; offset += 16 * kMiB) {
+      request += fmt::format(" ranges {{ offset: {} length: {} }}", offset, 16 * kMiB);
+    }
+    simulation.get_default_node().spawn([this, request](Runtime&) -> Task<> {
+      result = co_await controllers.call_leader("ExportVolume", {encode_request("ExportVolume", request)});
+    });
+    simulation.run_for(100ms);
   }
-  std::string request = "snapshot: 's2'";
-  for (uint64_t offset = 0; offset < kGiB; offset += 16 * kMiB) {
-    request += fmt::format(" ranges {{ offset: {} length: {} }}", offset, 16 * kMiB);
-  }
+
   std::optional<Result<SimulatedControllers::Messages>> result;
-  simulation.get_default_node().spawn([&](Runtime&) -> Task<> {
-    result = co_await controllers.call_leader("ExportVolume", {encode_request("ExportVolume", request)});
-  });
-  simulation.run_for(100ms);
+};
+
+TEST_F(SlowExportSnapshotTest, SnapshotCannotBeDeletedDuringItsExport) {
+  start_export("snapshot: 's2'");
   EXPECT_TRUE(is_refused("DeleteSnapshot", "name: 's2'", kFailedPrecondition, "in use by an export"));
   delete_snapshot("s1");
   ASSERT_FALSE(result);
@@ -331,6 +390,17 @@ TEST_F(SnapshotTest, SnapshotCannotBeDeletedDuringItsExport) {
   EXPECT_OK(*result);
   ASSERT_TRUE(wait_for_layer_count(1));
   EXPECT_EQ(export_snapshot("s2"), "ab");
+}
+
+TEST_F(SlowExportSnapshotTest, SnapshotsCanBeDeletedDuringAnExportOfTheirDisk) {
+  start_export("disk: 'd'");
+  delete_snapshot("s2");
+  delete_snapshot("s1");
+  ASSERT_FALSE(result);
+  ASSERT_TRUE(wait_until([&] { return result.has_value(); }));
+  EXPECT_OK(*result);
+  ASSERT_TRUE(wait_for_layer_count(1));
+  EXPECT_EQ(read_contents("d"), "ab");
 }
 
 TEST_F(SnapshotTest, FlatteningFreesTheImageOfARunningDiskAndOfItsSnapshots) {

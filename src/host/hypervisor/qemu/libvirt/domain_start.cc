@@ -10,6 +10,7 @@
 #include "host/hypervisor/qemu/libvirt/monitor_tunnel.h"
 #include "host/hypervisor/qemu/libvirt/variable_store.h"
 #include "host/hypervisor/qemu/monitor/monitor_connection.h"
+#include "protocol/domain_blockers.h"
 
 namespace handoff::qemu {
 namespace {
@@ -65,7 +66,8 @@ Result<std::string> restore_definition(Session& session, const wire::LibvirtDoma
   // The record may name sources that the domain has stopped using: it can be from an etcd backup, or precede
   // the pivot of a block copy. libvirt keeps nothing of a transient domain that could decide that.
   const bool may_have_pivoted =
-      has_handoff_disks && std::any_of(domain.blockers().begin(), domain.blockers().end(), is_disk_blocker);
+      has_handoff_disks &&
+      std::any_of(domain.blockers().begin(), domain.blockers().end(), wire::is_disk_blocker);
   if (domain.xml().empty() || may_have_pivoted || (domain.is_persistent() && !domain.blockers().empty())) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the recorded definition is missing or may be outdated; define the domain on host {} "

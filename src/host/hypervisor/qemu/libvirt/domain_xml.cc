@@ -217,8 +217,6 @@ Result<DomainDescription> describe_domain(const std::string& xml) {
   return description;
 }
 
-bool is_disk_blocker(const std::string& blocker) { return blocker.starts_with("disk "); }
-
 Result<std::string> make_definition_xml(const std::string& xml, const std::vector<DiskAttachment>& exports) {
   ASSIGN_OR_RETURN(const auto document, parse_xml(xml));
   remove_process_settings(document.document_element());

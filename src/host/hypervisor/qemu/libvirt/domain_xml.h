@@ -55,9 +55,6 @@ struct DomainDescription {
 // `xml` is an output of libvirt.
 Result<DomainDescription> describe_domain(const std::string& xml);
 
-// Whether an element of DomainDescription::blockers is a block copy or a writable disk outside handoff.
-bool is_disk_blocker(const std::string& blocker);
-
 // Removes everything that belongs to one QEMU process or one attachment, except for `exports`.
 Result<std::string> make_definition_xml(const std::string& xml,
                                         const std::vector<hypervisor::DiskAttachment>& exports = {});
