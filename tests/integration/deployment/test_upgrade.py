@@ -6,6 +6,7 @@ HANDOFF_RELEASE_BUILD_DIR names the build directory of that release. docs/upgrad
 import concurrent.futures
 import os
 import random
+import shlex
 import signal
 import threading
 from pathlib import Path
@@ -15,10 +16,12 @@ import pytest
 from harness.cluster import LONG_HANDOFF_LIMITS
 from harness.command_history import CommandHistory
 from harness.domain import start_libvirt_cluster
-from harness.nbd_client import connect_to_export
+from harness.etcd_backup import EtcdBackup
+from harness.nbd_client import connect_to_export, write_flushed_data
 from harness.polling import wait_until
-from harness.programs import get_program_path
+from harness.programs import get_program_path, run_program
 from harness.qemu import QemuGuest, start_qemu_cluster, write_qemu_program
+from harness.rollouts import GatedCommand, start_runner, wait_for_states
 from harness.verified_load import run_verified_load
 
 pytestmark = pytest.mark.skipif("HANDOFF_RELEASE_BUILD_DIR" not in os.environ,
@@ -26,6 +29,7 @@ pytestmark = pytest.mark.skipif("HANDOFF_RELEASE_BUILD_DIR" not in os.environ,
 
 BLOCK_SIZE = 4096
 BLOCK_COUNT = 256
+MIB = 1 << 20
 
 
 def write_and_verify(export, should_stop):
@@ -132,6 +136,119 @@ def test_a_tls_cluster_of_the_previous_release_upgrades_under_load(make_cluster)
     cluster.wait_until_replicas_match()
     cluster.run_json("disk", "export", "data", cluster.directory / "data.raw")
     assert (cluster.directory / "data.raw").read_bytes() == contents
+
+
+@pytest.mark.default_thresholds
+def test_the_documented_steps_keep_a_linux_guest_which_is_then_snapshotted_limited_and_drained(
+        make_cluster, scratch_directory):
+    cluster = select_previous_release(make_cluster())
+    program = write_qemu_program(scratch_directory / "qemu", 10)
+    start_qemu_cluster(cluster, "--controllers", 2, program=program, accelerator="tcg", compression=None)
+    guest = QemuGuest(cluster, rewrite_memory_mib=4)
+    patch_command = GatedCommand(cluster)
+
+    # Step 1. The rollout is interrupted in the command of host-1, which has no guest.
+    with start_runner(cluster, "host-1", *patch_command.arguments) as runner:
+        patch_command.wait_for_run("host-1")
+        wait_for_states(cluster, "executing")
+        runner.send_signal(signal.SIGINT)
+        runner.communicate()
+    EtcdBackup(cluster, scratch_directory)
+
+    # Steps 2 and 3.
+    for name in ("controller-0", "controller-1"):
+        upgrade_node(cluster, name)
+    wait_until(lambda: not cluster.wait_for_success("catalog", "show")["status"]["is_read_only"],
+               "the catalog is open")
+    guest.wait_for_progress()
+
+    # Step 4.
+    handoff = shlex.join(map(str, cluster.command))
+    restart = f'{handoff} cluster kill "$HANDOFF_HOST" && {handoff} cluster up --dir {cluster.directory}'
+    cluster.run_json("rollout", "--role", "storage", "--wait-for", "restart", "--soak", "200ms",
+                     "--log-dir", scratch_directory, "--exec", restart)
+    guest.wait_for_progress()
+
+    # Steps 6 and 7.
+    for name in ("host-0", "host-1"):
+        upgrade_node(cluster, name)
+    guest.assert_runs_only_on("host-0")
+    patch_command.end_run("host-1")
+    assert cluster.run_json("rollout", "resume", *patch_command.log_arguments)["progress"] == "1/1 done"
+    # The soak has moved the guest.
+    guest.assert_runs_only_on("host-1")
+    version = cluster.run_text("--version").stdout.split()[-1]
+    assert {node["version"] for node in cluster.get_nodes().values() if node["role"] != "etcd"} == {version}
+
+    cluster.run_json("snapshot", "create", "upgraded", "--vm", "linux")
+    cluster.run_json("disk", "limit", "raw", "--iops", 200)
+    guest.wait_for_progress()
+    drain = cluster.run_json("host", "drain", "host-1", *LONG_HANDOFF_LIMITS)
+    assert drain["migrations"]["completed"] == 1
+    guest.assert_runs_only_on("host-0")
+    assert cluster.run_json("disk", "show", "raw")["limits"]["iops"] == 200
+
+    # The first run of e2fsck replays the journal of the mounted file system.
+    path = scratch_directory / "root.raw"
+    cluster.run_json("snapshot", "export", "upgraded/root", path)
+    run_program("/usr/sbin/e2fsck", "-p", "-E", "journal_only", path)
+    run_program("/usr/sbin/e2fsck", "-fn", path)
+    cluster.run_json("snapshot", "delete", "upgraded")
+    guest.wait_for_progress()
+    guest.assert_file_system_is_clean()
+    cluster.wait_until_replicas_match()
+
+
+@pytest.mark.parametrize("upgraded_server_count", [0, 2, 4])
+def test_a_disk_with_layers_reaches_no_host_of_the_previous_release(make_cluster, scratch_directory,
+                                                                    upgraded_server_count):
+    cluster = start_previous_release(make_cluster())
+    contents = write_flushed_data(connect_to_export(cluster.attach_new_disk("data")), MIB)
+    cluster.create_workload_vm("web")
+    for name in ("controller-0", "controller-1"):
+        upgrade_node(cluster, name)
+    cluster.wait_for_success("disk", "create", "unused", "--size", "1M")
+    for index in range(upgraded_server_count):
+        cluster.wait_for_success("storage", "check-reboot", f"storage-{index}")
+        upgrade_node(cluster, f"storage-{index}")
+    upgrade_node(cluster, "host-1")
+
+    def assert_is_refused(*arguments):
+        assert "version 0.2" in cluster.expect_error(*arguments)
+
+    assert_is_refused("snapshot", "create", "refused", "--disk", "data")
+    assert_is_refused("snapshot", "create", "refused", "--vm", "web")
+    assert_is_refused("disk", "limit", "data", "--iops", 100)
+    assert cluster.run_json("disk", "top", "--interval", "100ms")["unanswered_hosts"] == ["host-0"]
+
+    export = connect_to_export(cluster.transfer_disk("data", "host-1"))
+    cluster.run_json("snapshot", "create", "old", "--disk", "data")
+    new_contents = write_flushed_data(export, BLOCK_SIZE) + contents[BLOCK_SIZE:]
+    assert_is_refused("disk", "transfer", "data", "--to", "host-0")
+    assert_is_refused("disk", "attach", "data", "--host", "host-0", "--incoming")
+    assert_is_refused("disk", "attach", "data", "--host", "host-0", "--takeover")
+    assert export.pread(MIB, 0) == new_contents
+    cluster.run_json("disk", "detach", "data")
+
+    cluster.run_json("disk", "create", "clone", "--snapshot", "old")
+    cluster.run_json("snapshot", "export", "old", scratch_directory / "old.raw")
+    cluster.run_json("disk", "import", "restored", scratch_directory / "old.raw")
+    cluster.run_json("snapshot", "delete", "old")
+    for name, expected_contents in [("data", new_contents), ("clone", contents), ("restored", contents)]:
+        assert_is_refused("disk", "attach", name, "--host", "host-0")
+        assert_is_refused("vm", "create", "refused", "--host=host-0", "--disk", name, "--driver=workload")
+        export = connect_to_export(cluster.run_json("disk", "attach", name, "--host", "host-1"))
+        assert export.pread(MIB, 0) == expected_contents
+
+    move_vms(cluster, ["web"], "host-1")
+    cluster.run_json("snapshot", "create", "running", "--vm", "web")
+    cluster.run_json("vm", "stop", "web")
+    assert_is_refused("vm", "start", "web", "--host", "host-0")
+    assert cluster.run_json("vm", "start", "web")["host"] == "host-1"
+    cluster.wait_for_requests("web")
+    cluster.run_json("vm", "stop", "web")
+    cluster.check_history()
+    cluster.wait_until_replicas_match()
 
 
 @pytest.mark.parametrize("upgraded_server_count", [0, 2, 4])
