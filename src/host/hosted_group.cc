@@ -211,8 +211,9 @@ wire::GroupStatus HostedGroup::get_status() const {
   status.set_group_id(group_id_);
   status.set_state(life_cycle_.get_reported_state());
   status.set_epoch(get_epoch());
-  if (const auto sum = attachment_.get_ownership().get_membership_sum_to_confirm()) {
-    status.set_membership_number_sum(*sum);
+  for (const auto& [log_id, number] : attachment_.get_ownership().list_membership_numbers_to_confirm()) {
+    status.add_owned_log_ids(log_id);
+    status.set_membership_number_sum(status.membership_number_sum() + number);
   }
   for (std::string& uri : attachment_.get_nbd_uris()) {
     status.add_nbd_uris(std::move(uri));

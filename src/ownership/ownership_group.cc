@@ -182,8 +182,8 @@ IoStall OwnershipGroup::describe_io_stall() const {
   return {.reason = machine.is_in<Owned>() && !can_serve() ? "its host has no storage lease" : ""};
 }
 
-std::optional<uint64_t> OwnershipGroup::get_membership_sum_to_confirm() const {
-  return holder_->get_replica_confirmation().get_membership_sum_to_confirm();
+std::map<LogId, uint64_t> OwnershipGroup::list_membership_numbers_to_confirm() const {
+  return holder_->get_replica_confirmation().list_membership_numbers_to_confirm();
 }
 
 void OwnershipGroup::record_controller_confirmation(TimePoint report_time) {

@@ -122,8 +122,8 @@ class OwnershipGroup {
   // Says why an owner's requests wait. It sends no request.
   IoStall describe_io_stall() const;
 
-  // GroupStatus.membership_number_sum, for the report that a controller is to confirm.
-  std::optional<uint64_t> get_membership_sum_to_confirm() const;
+  // Those of the owned logs, for the report that a controller is to confirm. Empty if no replica waits.
+  std::map<LogId, uint64_t> list_membership_numbers_to_confirm() const;
   // A controller has answered a report that was collected at report_time: it knows of no other owner, and of
   // no newer membership.
   void record_controller_confirmation(TimePoint report_time);

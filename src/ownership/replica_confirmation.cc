@@ -13,15 +13,14 @@ ReplicaConfirmation::ReplicaConfirmation(GroupLogs& logs, const StateMachine& ma
   }
 }
 
-std::optional<uint64_t> ReplicaConfirmation::get_membership_sum_to_confirm() const {
-  if (pending_logs_.empty()) {
-    return std::nullopt;
+std::map<LogId, uint64_t> ReplicaConfirmation::list_membership_numbers_to_confirm() const {
+  std::map<LogId, uint64_t> numbers;
+  if (!pending_logs_.empty()) {
+    for (ReplicatedLog* log : logs_.get_owned_logs()) {
+      numbers.emplace(log->get_replicas().get_log_id(), log->get_replicas().get_membership().number());
+    }
   }
-  uint64_t sum = 0;
-  for (ReplicatedLog* log : logs_.get_owned_logs()) {
-    sum += log->get_replicas().get_membership().number();
-  }
-  return sum;
+  return numbers;
 }
 
 void ReplicaConfirmation::start_confirmations() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "ownership/group_logs.h"
@@ -14,7 +15,7 @@ class ReplicaConfirmation {
   ReplicaConfirmation(GroupLogs& logs, const StateMachine& machine);
 
   // See OwnershipGroup for these two.
-  std::optional<uint64_t> get_membership_sum_to_confirm() const;
+  std::map<LogId, uint64_t> list_membership_numbers_to_confirm() const;
   void record_controller_confirmation(TimePoint report_time) { confirmed_report_time_ = report_time; }
 
   void cancel_tasks() { tasks_.cancel_all(); }

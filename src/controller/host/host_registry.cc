@@ -48,11 +48,15 @@ bool has_outdated_membership(const Inventory& inventory, const stored::Group& re
   if (!reported.has_membership_number_sum()) {
     return false;
   }
-  const wire::GroupLayout layout = build_group_layout(inventory, record);
-  uint64_t sum = layout.ownership_log().membership().number();
-  for (const wire::DiskLayout& disk : layout.disks()) {
-    for (const wire::LogLayout& log : disk.overlay().logs()) {
-      sum += log.membership().number();
+  std::vector<LogId> log_ids = decode_ids<LogId>(reported.owned_log_ids());
+  if (log_ids.empty()) {
+    log_ids = list_data_log_ids(inventory, record);
+    log_ids.emplace_back(record.ownership_log_id());
+  }
+  uint64_t sum = 0;
+  for (const LogId log_id : log_ids) {
+    if (const auto log = inventory.logs.find(log_id); log != inventory.logs.end()) {
+      sum += log->second.record.membership_number();
     }
   }
   return reported.membership_number_sum() < sum;

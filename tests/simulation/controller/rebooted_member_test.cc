@@ -41,6 +41,20 @@ class RebootedMemberTest : public RepairTest {
     storage.restart_server(1);
     simulation.run_for(30s);
   }
+  // Sends a report of host-0 with this sum over log_ids, which a host of version 0.2 omits.
+  int count_confirmations(uint64_t membership_number_sum, const std::vector<uint64_t>& log_ids = {}) {
+    rpc::Client& host =
+        storage.get_admin_pool().get_client({hosts[0].get_address(), 0, {Role::kHost, "host-0"}});
+    wire::HostStatus status =
+        get_value(storage.get_admin_node().run(host.call(wire::kGetHostStatus, {}, 1s))).message;
+    status.mutable_groups(0)->set_membership_number_sum(membership_number_sum);
+    status.mutable_groups(0)->mutable_owned_log_ids()->Assign(log_ids.begin(), log_ids.end());
+    const auto report = [&](Runtime& runtime) -> Task<Result<wire::HostReportResponse>> {
+      wire::ControllerClient client(runtime, controllers.get_addresses());
+      co_return co_await client.call(wire::kReportHost, status, 1s);
+    };
+    return get_value(hosts[0].get_node().run(report)).confirmed_group_ids_size();
+  }
   void expect_last_block() {
     detach_disk("data");
     EXPECT_TRUE(export_volume("disk: 'data'") == (Chunks{{0, block}})) << "expected " << block.front();
@@ -48,18 +62,6 @@ class RebootedMemberTest : public RepairTest {
 };
 
 TEST_F(RebootedMemberTest, ControllerConfirmsNoOwnerThatLacksAMembership) {
-  rpc::Client& host =
-      storage.get_admin_pool().get_client({hosts[0].get_address(), 0, {Role::kHost, "host-0"}});
-  const auto count_confirmations = [&](uint64_t membership_number_sum) {
-    wire::HostStatus status =
-        get_value(storage.get_admin_node().run(host.call(wire::kGetHostStatus, {}, 1s))).message;
-    status.mutable_groups(0)->set_membership_number_sum(membership_number_sum);
-    const auto report = [&](Runtime& runtime) -> Task<Result<wire::HostReportResponse>> {
-      wire::ControllerClient client(runtime, controllers.get_addresses());
-      co_return co_await client.call(wire::kReportHost, status, 1s);
-    };
-    return get_value(hosts[0].get_node().run(report)).confirmed_group_ids_size();
-  };
   EXPECT_EQ(count_confirmations(2), 1);
   detach_disk("data");
   // The reinstatement raises the numbers of both logs from 1 to 3.
@@ -69,6 +71,27 @@ TEST_F(RebootedMemberTest, ControllerConfirmsNoOwnerThatLacksAMembership) {
 
   EXPECT_EQ(count_confirmations(4), 0);
   EXPECT_EQ(count_confirmations(6), 1);
+}
+
+// Around a seal, a host owns the old overlay, both overlays or the new one, whichever the record names.
+TEST_F(RebootedMemberTest, ControllerComparesTheMembershipsOfTheLogsThatTheHostOwns) {
+  detach_disk("data");
+  reboot_server(0);
+  ASSERT_TRUE(wait_until_healthy());
+  attach_disk("data");
+  call("CreateSnapshot", "name: 'snapshot' disk: 'data'");
+  const wire::GroupLayout layout = call<v1::Disk>("GetDisk", "name: 'data'").layout();
+  // Their membership numbers are 3, 3 and 1.
+  const uint64_t ownership_id = layout.ownership_log().log_id();
+  const uint64_t old_id = layout.disks(0).layers(0).logs(0).log_id();
+  const uint64_t new_id = layout.disks(0).overlay().logs(0).log_id();
+
+  EXPECT_EQ(count_confirmations(4, {ownership_id, old_id}), 0);
+  EXPECT_EQ(count_confirmations(6, {ownership_id, old_id}), 1);
+  EXPECT_EQ(count_confirmations(5, {ownership_id, old_id, new_id}), 0);
+  EXPECT_EQ(count_confirmations(7, {ownership_id, old_id, new_id}), 1);
+  EXPECT_EQ(count_confirmations(4, {ownership_id, new_id}), 1);
+  EXPECT_EQ(count_confirmations(3, {ownership_id}), 1);
 }
 
 TEST_F(RebootedMemberTest, DetachedDiskCanBeAttachedOnTwoServers) {
