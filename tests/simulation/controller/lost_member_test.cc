@@ -27,19 +27,28 @@ class LostMemberTest : public TimedRecoveryTest<RepairTest> {
  protected:
   LostMemberTest() : TimedRecoveryTest(5) {}
 
-  // Decommissions the third member, and returns once etcd has the joint membership.
+  // Decommissions the third member, and returns once the joint membership is durable in the catalog.
+  // The learner gets that membership only after the old members have synced it, 200 ms later.
   void start_joint_membership() {
     for (const size_t index : members) {
       storage.get_node(index).get_disk().get_options().sync_latency = 200ms;
     }
     call_for_server("DecommissionStorageServer", members[2]);
-    // The learner gets the joint membership only after the old members have synced it.
-    for (int poll_count = 0; get_data_log("data").membership().next_members().empty(); ++poll_count) {
-      ASSERT_LT(poll_count, 1000);
-      simulation.run_for(20ms);
+    // A query waits for the catalog, which may be on the same slow servers, so the queries must overlap.
+    for (int poll_count = 0; joint_membership.next_members().empty(); ++poll_count) {
+      ASSERT_LT(poll_count, 20'000);
+      simulation.get_default_node().spawn([this](Runtime&) { return poll_joint_membership(); });
+      simulation.run_for(1ms);
+    }
+  }
+  Task<> poll_joint_membership() {
+    const auto disk = co_await call_async<v1::Disk>("GetDisk", "name: 'data'");
+    if (disk && joint_membership.next_members().empty()) {
+      joint_membership = disk->layout().disks(0).overlay().logs(0).membership();
     }
   }
 
+  wire::Membership joint_membership;
   const Indexes members = list_members("data");
 };
 
@@ -146,7 +155,7 @@ TEST_F(LostMemberTest, RecoveryOfAMoveKeepsTheLearnerInsteadOfAMemberThatLags) {
   simulation.run_for(10s);
   hosts[0].get_node().cut_power();
   ASSERT_NO_FATAL_FAILURE(start_joint_membership());
-  const size_t learner_index = storage.get_server_index(get_data_log("data").membership().next_members(2));
+  const size_t learner_index = storage.get_server_index(joint_membership.next_members(2));
   storage.get_node(members[2]).cut_power();
   restore_server(members[2], snapshot);
   storage.restart_server(members[1]);
