@@ -17,6 +17,10 @@ HOST_ADDRESSES = {f"host-{index}": f"192.168.78.{10 + index}" for index in range
 STORAGE_NAMES = [f"storage-{index}" for index in range(3)]
 
 
+def list_child_pids(pid: int) -> list[int]:
+    return [int(word) for word in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
+
+
 class Cluster:
     """etcd, a controller and the storage servers, on the control node and with TLS."""
 
@@ -93,12 +97,11 @@ class Host:
             "--pid", "--kill-child", "--mount-proc", SOURCE_DIRECTORY / "scripts/run-libvirtd.sh",
             self.directory, self.name, "libvirt-qemu")
         self._machine.wait_until_ready((self.directory / "run/libvirt/libvirt-sock").exists)
-        pid = self._machine.process.pid
-        self._init_pid = int(Path(f"/proc/{pid}/task/{pid}/children").read_text())
+        [self._init_pid] = list_child_pids(self._machine.process.pid)
         with open(f"/proc/{self._init_pid}/root/etc/hosts", "a") as file:
             file.writelines(f"{address} {name}\n" for name, address in HOST_ADDRESSES.items())
-        self._start_daemon("relay", "socat", "TCP-LISTEN:16509,fork,reuseaddr,nodelay",
-                           "UNIX-CONNECT:/run/libvirt/libvirt-sock")
+        self._relay = self._start_daemon("relay", "socat", "TCP-LISTEN:16509,fork,reuseaddr,nodelay",
+                                         "UNIX-CONNECT:/run/libvirt/libvirt-sock")
         (self.directory / "run/sshd").mkdir()
         self._start_daemon("sshd", "/usr/sbin/sshd", "-De", "-f/dev/null", "-h/etc/root/.ssh/id_ed25519",
                            "-oSubsystem=sftp internal-sftp", "-oPasswordAuthentication=no")
@@ -130,6 +133,13 @@ class Host:
     def set_connected(self, is_connected: bool) -> None:
         """A disconnected host keeps its carrier, and loses every packet."""
         run_program("ip", "link", "set", self.name, *(["master", "br0"] if is_connected else ["nomaster"]))
+
+    def close_libvirt_connections(self) -> None:
+        """Ends the connections from other machines to this libvirtd."""
+        [listener_pid] = list_child_pids(self._relay.process.pid)
+        for pid in list_child_pids(listener_pid):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
 
     def limit_memory_copy(self, is_limited: bool) -> None:
         """Slows what the host sends to libvirt's migration ports, so that no copy of a guest completes."""

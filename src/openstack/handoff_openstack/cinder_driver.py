@@ -13,6 +13,8 @@ from handoff_openstack.client import DEFAULT_CONFIG_PATH, Client, HandoffError
 
 GIB = 1 << 30
 REPLICA_COUNT = 3
+# A migration can start between the wait for the previous one and the request.
+MAX_RESIZE_ATTEMPT_COUNT = 5
 # The field of DiskLimits for each key of Cinder's QoS specs.
 LIMIT_FIELDS = {f"{direction}_{unit}_sec{suffix}": burst_prefix + direction_prefix + field
                 for direction, direction_prefix in [("total", ""), ("read", "read_"), ("write", "write_")]
@@ -95,10 +97,7 @@ class HandoffDriver(driver.VolumeDriver):  # type: ignore[misc]
 
     def copy_image_to_volume(self, context: Any, volume: Any, image_service: Any, image_id: str) -> None:
         name = self._import_base_image(context, volume, image_service, image_id)
-        # A rejection must precede the deletion.
-        parse_limits(volume.volume_type_id)
-        self._delete_object("DeleteDisk", volume.name)
-        self._create_disk(volume, base_image=name)
+        self._replace_disk(volume, base_image=name)
 
     def copy_volume_to_image(self, context: Any, volume: Any, image_service: Any, image_meta: Any) -> None:
         if volume.volume_attachment:
@@ -118,7 +117,13 @@ class HandoffDriver(driver.VolumeDriver):  # type: ignore[misc]
 
     def extend_volume(self, volume: Any, new_size: int) -> None:
         request = volume_pb2.ResizeDiskRequest(name=volume.name, size=new_size * GIB)
-        self._client.execute("ResizeDisk", request)
+        vm_name = self._client.query("GetDisk", controller_pb2.NameRequest(name=volume.name)).vm
+        for attempt in range(1, MAX_RESIZE_ATTEMPT_COUNT + 1):
+            if vm_name:
+                self._client.wait_for_vm(vm_name, lambda vm: not vm.migration_id)
+            ignored_codes = ("failed_precondition",) if attempt < MAX_RESIZE_ATTEMPT_COUNT else ()
+            if self._client.execute("ResizeDisk", request, ignored_codes) is not None:
+                return
 
     def retype(self, context: Any, volume: Any, new_type: Any, diff: Any, host: Any) -> bool:
         if host["host"] != volume.host:
@@ -134,10 +139,16 @@ class HandoffDriver(driver.VolumeDriver):  # type: ignore[misc]
 
     def revert_to_snapshot(self, context: Any, volume: Any, snapshot: Any) -> None:
         request = snapshot_pb2.RevertDiskRequest(name=volume.name, snapshot=snapshot.name)
-        self._client.execute("RevertDisk", request)
+        disk = self._client.find("GetDisk", volume.name)
+        record = self._client.query("GetSnapshot", controller_pb2.NameRequest(name=snapshot.name))
+        if disk and disk.create_time_ns < record.create_time_ns:
+            self._client.execute("RevertDisk", request)
+        else:
+            # A rebuild has replaced the disk since the snapshot.
+            self._replace_disk(volume, snapshot=snapshot.name)
 
     def snapshot_revert_use_temp_snapshot(self) -> bool:
-        """RevertDisk is atomic."""
+        """A revert never leaves a mixture of both contents."""
         return False
 
     def initialize_connection(self, volume: Any, connector: Any) -> dict[str, Any]:
@@ -165,6 +176,12 @@ class HandoffDriver(driver.VolumeDriver):  # type: ignore[misc]
         self._client.execute("CreateDisk", request, ignored_codes=("already_exists",))
         if limits.ListFields():
             self._limit_disk(volume.name, limits)
+
+    def _replace_disk(self, volume: Any, base_image: str = "", snapshot: str = "") -> None:
+        # A rejection must precede the deletion.
+        parse_limits(volume.volume_type_id)
+        self._delete_object("DeleteDisk", volume.name)
+        self._create_disk(volume, base_image, snapshot)
 
     def _create_snapshot(self, name: str, disk: str) -> None:
         request = snapshot_pb2.CreateSnapshotRequest(name=name, disk=disk)

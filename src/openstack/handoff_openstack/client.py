@@ -2,6 +2,7 @@
 
 import time
 import tomllib
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -77,6 +78,20 @@ class Client:
             if error.code != "not_found":
                 raise
             return None
+
+    def wait_for_vm(self, name: str, condition: Callable[[Any], bool]) -> Any:
+        """Returns the VM once it satisfies `condition`, or None if it does not exist."""
+        deadline = time.monotonic() + COMMAND_TIMEOUT_SECONDS
+        while time.monotonic() < deadline:
+            try:
+                if (vm := self.find("GetVm", name)) is None or condition(vm):
+                    return vm
+            except HandoffError as error:
+                if error.code not in TRANSIENT_CODES:
+                    raise
+            time.sleep(RETRY_INTERVAL_SECONDS)
+        raise HandoffError("deadline_exceeded", f"timed out after {COMMAND_TIMEOUT_SECONDS} s waiting for "
+                           f"vm {name}; see 'handoff vm show {name}'")
 
     def run_program(self, *arguments: str) -> None:
         """For bulk data. gRPC's streams need native threads, which eventlet replaces."""

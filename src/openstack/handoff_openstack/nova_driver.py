@@ -11,7 +11,7 @@ from typing import Any
 import nova.conf
 from lxml import etree
 from nova import exception
-from nova.compute import power_state
+from nova.compute import power_state, task_states
 from nova.virt.libvirt import config as libvirt_config
 from nova.virt.libvirt import driver as libvirt_driver
 from nova.virt.libvirt.volume import volume as libvirt_volume
@@ -26,6 +26,9 @@ from handoff_openstack.client import DEFAULT_CONFIG_PATH, RETRY_INTERVAL_SECONDS
 PLACEHOLDER_SOCKET = "/run/handoff/handoff.sock"
 # A silent host can be fenced once its leases have expired.
 FENCING_TIMEOUT_SECONDS = 120
+# In these states, a handoff may have moved the guest from the host that the record names.
+UNSETTLED_VM_STATES = (volume_pb2.VM_STATE_MIGRATING, volume_pb2.VM_STATE_UNKNOWN,
+                       volume_pb2.VM_STATE_STARTING)
 MIXED_DISKS_MESSAGE = "an instance with a handoff volume cannot have other writable disks"
 
 LOG = log.getLogger(__name__)
@@ -43,6 +46,10 @@ libvirt_driver.VOLUME_DRIVERS["handoff"] = f"{__name__}.VolumeDriver"
 
 def is_handoff_volume(connection_info: dict[str, Any]) -> bool:
     return connection_info.get("driver_volume_type") == "handoff"
+
+
+def has_handoff_volume(migrate_data: Any) -> bool:
+    return "bdms" in migrate_data and any(is_handoff_volume(bdm.connection_info) for bdm in migrate_data.bdms)
 
 
 class DiskConfig(libvirt_config.LibvirtConfigGuestDisk):  # type: ignore[misc]
@@ -86,8 +93,10 @@ class HandoffDriver(libvirt_driver.LibvirtDriver):  # type: ignore[misc]
 
     def destroy(self, context: Any, instance: Any, *arguments: Any, **options: Any) -> None:
         super().destroy(context, instance, *arguments, **options)
-        request = volume_pb2.DeleteVmRequest(name=instance.name, expected_host=self._host_name)
-        self._release("DeleteVm", request)
+        # A deleted instance must release its volumes even if Nova has lost track of its host.
+        expected_host = "" if instance.task_state == task_states.DELETING else self._host_name
+        request = volume_pb2.DeleteVmRequest(name=instance.name, expected_host=expected_host)
+        self._release(instance, "DeleteVm", request)
 
     def attach_volume(self, context: Any, connection_info: dict[str, Any], instance: Any, *arguments: Any,
                       **options: Any) -> None:
@@ -106,7 +115,7 @@ class HandoffDriver(libvirt_driver.LibvirtDriver):  # type: ignore[misc]
                 connection_info = {**connection_info, "data": connection_info["data"] | export}
             super().attach_volume(context, connection_info, instance, *arguments, **options)
         except Exception:
-            self._release("DetachVmDisk", request)
+            self._release(instance, "DetachVmDisk", request)
             raise
 
     def detach_volume(self, context: Any, connection_info: dict[str, Any], instance: Any, *arguments: Any,
@@ -114,7 +123,8 @@ class HandoffDriver(libvirt_driver.LibvirtDriver):  # type: ignore[misc]
         super().detach_volume(context, connection_info, instance, *arguments, **options)
         if is_handoff_volume(connection_info):
             self._wait_for_stop(instance)
-            self._release("DetachVmDisk", self._make_disk_request(instance, connection_info["data"]["name"]))
+            request = self._make_disk_request(instance, connection_info["data"]["name"])
+            self._release(instance, "DetachVmDisk", request)
 
     def extend_volume(self, context: Any, connection_info: dict[str, Any], *arguments: Any) -> None:
         # ResizeDisk has already grown the guest's device.
@@ -140,6 +150,29 @@ class HandoffDriver(libvirt_driver.LibvirtDriver):  # type: ignore[misc]
             raise exception.InstanceFaultRollback(exception.ResizeError(reason=MIXED_DISKS_MESSAGE))
         return super().migrate_disk_and_power_off(context, instance, dest, flavor, *arguments, **options)
 
+    def live_migration(self, context: Any, instance: Any, dest: str, post_method: Callable[..., None],
+                       recover_method: Callable[..., None], block_migration: bool = False,
+                       migrate_data: Any = None) -> None:
+        """Nova infers the outcome from the source's domain alone, and its rollback destroys the other."""
+        if not has_handoff_volume(migrate_data):
+            super().live_migration(context, instance, dest, post_method, recover_method, block_migration,
+                                   migrate_data)
+            return
+        rollback_options: dict[str, Any] = {}
+        try:
+            super().live_migration(context, instance, dest, lambda *_: None,
+                                   lambda *_, **options: rollback_options.update(options), block_migration,
+                                   migrate_data)
+            has_moved = self._has_guest_moved(instance)
+        except Exception:
+            # The migration may continue without Nova, as after a crash of libvirtd, so no rollback is safe.
+            if not (has_moved := self._has_vm_moved(instance)):
+                raise
+        if has_moved:
+            post_method(context, instance, dest, block_migration, migrate_data)
+        else:
+            recover_method(context, instance, dest, migrate_data, **rollback_options)
+
     def _create_guest(self, context: Any, xml: str, instance: Any, power_on: bool = True, pause: bool = False,
                       post_xml_callback: Callable[[], None] | None = None) -> Any:
         """Nova runs the callback between each new definition and its start."""
@@ -161,8 +194,7 @@ class HandoffDriver(libvirt_driver.LibvirtDriver):  # type: ignore[misc]
                                 recover_method: Any, block_migration: bool, migrate_data: Any,
                                 *arguments: Any) -> None:
         # handoff-host sets the limit. It replaces any other after 100 ms, in which QEMU may have acted on it.
-        if "bdms" in migrate_data and any(
-                is_handoff_volume(bdm.connection_info) for bdm in migrate_data.bdms):
+        if has_handoff_volume(migrate_data):
             guest.migrate_configure_max_downtime = lambda milliseconds: None
         super()._live_migration_monitor(context, instance, guest, dest, post_method, recover_method,
                                         block_migration, migrate_data, *arguments)
@@ -200,6 +232,25 @@ class HandoffDriver(libvirt_driver.LibvirtDriver):  # type: ignore[misc]
         for disk in set(vm.disks) - set(disks):
             self._client.execute("DetachVmDisk", self._make_disk_request(instance, disk))
 
+    def _has_guest_moved(self, instance: Any) -> bool:
+        """For the end of libvirt's job. The two usual outcomes need no controller."""
+        try:
+            # The resume gate opens only after an abort.
+            if self.get_info(instance).state == power_state.RUNNING:
+                return False
+        except exception.InstanceNotFound:
+            return True
+        return self._has_vm_moved(instance)
+
+    def _has_vm_moved(self, instance: Any) -> bool:
+        """Waits for the outcome of the handoff."""
+        vm = self._client.wait_for_vm(
+            instance.name, lambda vm: vm.state not in UNSETTLED_VM_STATES or self._is_elsewhere(vm))
+        return vm is not None and self._is_elsewhere(vm)
+
+    def _is_elsewhere(self, vm: volume_pb2.Vm) -> bool:
+        return vm.host not in ("", self._host_name)
+
     def _uses_handoff(self, instance: Any) -> bool:
         return self._client.find("GetVm", instance.name) is not None
 
@@ -207,11 +258,13 @@ class HandoffDriver(libvirt_driver.LibvirtDriver):  # type: ignore[misc]
         """The disks of a domain that has just ended cannot change until its host has flushed them."""
         if self.instance_exists(instance) and self.get_info(instance).state == power_state.SHUTDOWN:
             request = volume_pb2.StopVmRequest(name=instance.name, expected_host=self._host_name)
-            self._release("StopVm", request)
+            self._release(instance, "StopVm", request)
 
     def _make_disk_request(self, instance: Any, disk: str) -> volume_pb2.VmDiskRequest:
         return volume_pb2.VmDiskRequest(name=instance.name, disk=disk, expected_host=self._host_name)
 
-    def _release(self, method: str, request: Any) -> None:
-        """Does nothing if the VM is on another host, as in a rollback or after an evacuation."""
-        self._client.execute(method, request, ignored_codes=("not_found", "aborted"))
+    def _release(self, instance: Any, method: str, request: Any) -> None:
+        """Does nothing if the VM is on another host, as after an evacuation."""
+        # A rollback has nothing to release, and a delayed request could reach the guest of the next attempt.
+        if instance.task_state != task_states.MIGRATING:
+            self._client.execute(method, request, ignored_codes=("not_found", "aborted"))

@@ -7,6 +7,7 @@ import os
 import random
 import statistics
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -206,16 +207,79 @@ def test_force_complete_pauses_the_guest_and_finishes(cloud, instance):
     check_instance(instance, destination)
 
 
+def unpause_instance(cloud, instance, host):
+    instance.check_location(host, "PAUSED")
+    # The guest runs from the commit until the end of libvirt's job.
+    wait_until(lambda: "paused" in cloud.hosts[host].run_virsh("domstate", instance.domain_name),
+               "the domain is paused")
+    instance.run_action("unpause")
+    check_instance(instance, host)
+
+
 def test_paused_instance_migrates(cloud, instance):
     instance.run_action("pause")
     instance.wait_for_status("PAUSED")
     destination = select_other_host(cloud, instance)
     instance.start_migration(destination)
     instance.wait_for_migration("completed")
-    instance.check_location(destination, "PAUSED")
-    assert "paused" in cloud.hosts[destination].run_virsh("domstate", instance.domain_name)
-    instance.run_action("unpause")
+    unpause_instance(cloud, instance, destination)
+
+
+def test_nova_follows_a_handoff_whose_last_reply_libvirt_loses(cloud, instance):
+    source, destination = instance.get_host(), select_other_host(cloud, instance)
+    instance.run_action("pause")
+    instance.wait_for_status("PAUSED")
+    cloud.cluster.run_command("vm", "migrate", instance.domain_name, "--to", destination, "--external",
+                              "--no-wait", "--hold-phase", "commit", "--hold-duration", "3s")
+    instance.start_migration(destination)
+    wait_until(lambda: (handoff := instance.list_handoffs()[-1])["phase"] == "commit"
+               or handoff["outcome"] != "pending", "the phase is commit")
+    # libvirt's last step probably waits at the gate by then. Otherwise the handoff aborts.
+    time.sleep(1)
+    cloud.hosts[destination].close_libvirt_connections()
+    has_moved = instance.wait_for_handoffs()[-1]["outcome"] == "completed"
+    instance.wait_for_migration("completed" if has_moved else "failed")
+    unpause_instance(cloud, instance, destination if has_moved else source)
+
+
+def test_long_guest_that_ends_during_the_copy_stays_on_its_source(cloud):
+    instance = Instance(cloud, "ended", "host-0")
+    start_slow_migration(cloud, instance, "host-1")
+    cloud.hosts["host-0"].run_virsh("destroy", instance.domain_name)
+    cloud.hosts["host-0"].limit_memory_copy(False)
+    instance.wait_for_migration("failed")
+    assert instance.get_host() == "host-0"
+    delete_instance(cloud, instance)
+    delete_object(cloud, "volume", instance.volume_id)
+
+
+def test_long_deletion_ends_a_guest_that_has_moved_without_nova(cloud):
+    instance = Instance(cloud, "lost", "host-0")
+    source_directory, destination_directory = (cloud.hosts[host].directory / "var/lib/nova/instances"
+                                               for host in ("host-0", "host-1"))
+    run_program("cp", "--archive", source_directory / instance.id, destination_directory)
+    cloud.hosts["host-0"].run_virsh("migrate", "--live", "--p2p", "--persistent", "--undefinesource",
+                                    instance.domain_name, "qemu+tcp://host-1/system")
+    delete_instance(cloud, instance)
+    delete_object(cloud, "volume", instance.volume_id)
+    cloud.hosts["host-1"].run_virsh("undefine", instance.domain_name)
+
+
+def test_long_extension_waits_for_a_migration(cloud, instance):
+    volume_id = cloud.create_volume()
+    attach_volume(cloud, instance, volume_id)
+    source, destination = cloud.hosts[instance.get_host()], select_other_host(cloud, instance)
+    start_slow_migration(cloud, instance, destination)
+    cloud.call_cinder("POST", f"/volumes/{volume_id}/action", {"os-extend": {"new_size": 2}})
+    # An earlier end of the migration would only make the test weaker.
+    time.sleep(2)
+    source.limit_memory_copy(False)
+    instance.wait_for_migration("completed")
+    wait_until(lambda: show_disk(cloud, volume_id)["size"] == 2 * GIB, "the disk has grown")
+    assert cloud.wait_for_status("volume", volume_id, "in-use")["size"] == 2
     check_instance(instance, destination)
+    detach_volume(cloud, instance, volume_id)
+    delete_object(cloud, "volume", volume_id)
 
 
 def test_attach_extend_migrate_and_detach(cloud, instance):
@@ -378,10 +442,22 @@ def test_long_config_drive_and_rebuild(cloud):
     instance = Instance(cloud, "configured", "host-0", config_drive=True)
     migrate_instance(instance, "host-1")
     assert "disk.config" in cloud.hosts["host-1"].run_virsh("domblklist", instance.domain_name)
+    synced_version = instance.check_progress()["synced_version"]
+    snapshot_id = create_snapshot(cloud, instance.volume_id)
     instance.run_action("rebuild", {"imageRef": cloud.image_id})
     assert instance.wait_for_boot()["recovered_version"] == 0
     check_instance(instance, "host-1")
     delete_instance(cloud, instance)
+
+    body = {"revert": {"snapshot_id": snapshot_id}}
+    cloud.call_cinder("POST", f"/volumes/{instance.volume_id}/action", body)
+    cloud.wait_for_status("volume", instance.volume_id, "available")
+    cloud.wait_for_status("snapshot", snapshot_id, "available")
+    assert show_disk(cloud, instance.volume_id)["parent_snapshot"] == f"snapshot-{snapshot_id}"
+    instance = Instance(cloud, "reverted", "host-1", instance.volume_id)
+    assert instance.read_status()["recovered_version"] >= synced_version
+    delete_instance(cloud, instance)
+    delete_object(cloud, "snapshot", snapshot_id)
     delete_object(cloud, "volume", instance.volume_id)
 
 
