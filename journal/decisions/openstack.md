@@ -32,6 +32,7 @@ its port from the bridge. Unpacking took 43 s. With the databases on tmpfs and c
 | A service is ready when its process runs or its record exists. | A call is lost until the service has declared its queue. The harness waits for the queue's consumer. |
 | The latest migration record belongs to the request that has just returned. | The conductor creates it later, so a test saw the previous one's outcome. |
 | An aborted migration is `cancelled`. | Nova reports `failed` if libvirt's job has ended before its next poll. |
+| The expected host makes every rollback safe. | It protects only a guest on the source. Nova takes a domain that still exists there for a failure: when libvirt lost the last reply for a paused guest, the rollback unplugged and destroyed the committed copy. It takes an ended one for a success, and so recorded the wrong host after a crash of QEMU. The driver now selects Nova's next step from the handoff's outcome. Asking the controller every time would delay the switch of the guest's ports during an outage, so a running or an undefined source decides alone. |
 | Nova's downtime steps are harmless, because `handoff-host` replaces the limit every 100 ms. | Nova sets 50 ms when it first sees the job. A small guest's first pass ended before the replacement, QEMU 7.2 began a second pass, and the guard of the single pass aborted the migration. The driver now omits Nova's steps. |
 | Separate namespaces make concurrent clouds independent. | MariaDB names temporary tables in `/tmp` by PID, and two instances had the same one. |
 | The check of the destination's bridges is harmless, because Nova waits for Neutron's agent. Three migrations passed. | The fourth found a bridge without its uplink, and was refused. `handoff` no longer checks the bridges of an externally managed VM. |
