@@ -79,8 +79,11 @@ def prometheus(deployment):
 
 def test_prometheus_scrapes_every_daemon_and_evaluates_the_alerts(deployment, prometheus):
     deployment.create_workload_vm("web")
+    # Only a busy or limited disk has series of its own.
+    deployment.run_json("disk", "limit", "web-0", "--iops", "5")
     deployment.run_json("host", "drain", "host-0", "--pause-deadline", "10s")
     prometheus.wait_for_result("sum(up) == 7")
+    prometheus.wait_for_result('handoff_host_disk_limit_delay_seconds_total{disk="web-0"} > 0')
     prometheus.wait_for_result('handoff_controller_migrations_total{outcome="completed"} == 1')
 
     [group] = prometheus.call_api("rules")["groups"]
