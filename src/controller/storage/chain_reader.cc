@@ -167,12 +167,18 @@ Task<Result<Chunks>> make_zero_chunks(ByteRange range) {
   co_return chunks;
 }
 
+enum class ZeroExtents { kAboveData, kAll };
+
 // Reads the first upper_count volumes. It returns zero extents only if there are volumes below those.
 class ChainReader {
  public:
   ChainReader(replication::StoragePool& pool, Semaphore& read_slots, const wire::DiskLayout& disk,
-              const std::vector<ByteRange>& ranges, size_t upper_count)
-      : read_slots_(read_slots), ranges_(ranges.begin(), ranges.end()), upper_count_(upper_count) {
+              const std::vector<ByteRange>& ranges, size_t upper_count,
+              ZeroExtents zero_extents = ZeroExtents::kAboveData)
+      : read_slots_(read_slots),
+        ranges_(ranges.begin(), ranges.end()),
+        upper_count_(upper_count),
+        zero_extents_(zero_extents) {
     for (const wire::VolumeLayout* const layout : list_chain_volumes(disk)) {
       volumes_.emplace_back(pool, *layout);
     }
@@ -241,6 +247,10 @@ class ChainReader {
     if (extent.kind != ExtentKind::kZero) {
       co_return add_window(range, /*uses_allocation=*/true, reads);
     }
+    if (zero_extents_ == ZeroExtents::kAll) {
+      reads.push_back(make_zero_chunks(extent.range));
+      co_return extent.range.end();
+    }
     // A guest may trim terabytes that it has never written, and a qcow2 file needs metadata for each zero
     // range.
     CO_ASSIGN_OR_RETURN(const Extent lower, co_await load_visible_extent(get_lower_volumes(), range));
@@ -286,6 +296,7 @@ class ChainReader {
   std::vector<VolumeCursor> volumes_;
   std::deque<ByteRange> ranges_;
   size_t upper_count_;
+  ZeroExtents zero_extents_;
   std::deque<v1::DataChunk> chunks_;
 };
 
@@ -313,6 +324,14 @@ ChunkSource read_changes(replication::StoragePool& pool, Semaphore& read_slots, 
   const std::vector<ByteRange> ranges{{0, disk.overlay().size()}};
   return std::bind_front(&ChainReader::read_chunk,
                          std::make_shared<ChainReader>(pool, read_slots, disk, ranges, changed_volume_count));
+}
+
+ChunkSource read_merged_extents(replication::StoragePool& pool, Semaphore& read_slots,
+                                const wire::DiskLayout& disk, size_t merged_volume_count) {
+  const std::vector<ByteRange> ranges{{0, disk.overlay().size()}};
+  return std::bind_front(
+      &ChainReader::read_chunk,
+      std::make_shared<ChainReader>(pool, read_slots, disk, ranges, merged_volume_count, ZeroExtents::kAll));
 }
 
 ChunkSource read_allocation_as_zeros(replication::StoragePool& pool, const wire::VolumeLayout& volume,

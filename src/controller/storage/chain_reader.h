@@ -24,7 +24,7 @@ inline ByteRange get_chunk_range(const v1::DataChunk& chunk) {
 // Returns the overlay, the layers and the base image, in this order.
 std::vector<const wire::VolumeLayout*> list_chain_volumes(const wire::DiskLayout& disk);
 
-// Both functions take time in proportion to the extents, and report the progress about once a second.
+// These three functions take time in proportion to the extents, and report the progress about once a second.
 // Precondition: every volume of `disk` has sealed_positions.
 
 // Reads the data in `ranges`, and omits zero and unallocated extents.
@@ -36,6 +36,11 @@ ChunkSource read_ranges(replication::StoragePool& pool, Semaphore& read_slots, c
 // their zero extents. It may omit a zero extent that hides no data, so `disk` must have the whole chain.
 ChunkSource read_changes(replication::StoragePool& pool, Semaphore& read_slots, const wire::DiskLayout& disk,
                          size_t changed_volume_count);
+
+// Like read_changes, but omits no zero extent if there are other volumes. An unfinished merge rewrites the
+// hidden ranges of those, so a host's cache or another replica may have data where this reader finds none.
+ChunkSource read_merged_extents(replication::StoragePool& pool, Semaphore& read_slots,
+                                const wire::DiskLayout& disk, size_t merged_volume_count);
 
 // Returns a zero extent for each data or zero extent of `volume` below `end`. It reads no data.
 ChunkSource read_allocation_as_zeros(replication::StoragePool& pool, const wire::VolumeLayout& volume,

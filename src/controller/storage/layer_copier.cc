@@ -119,9 +119,10 @@ Task<Result<>> LayerCopier::merge_with_parent(Layer& child) {
   }
   discarded_volume_ids_.erase(VolumeId(source.overlay().volume_id()));
   if (is_in_place) {
-    CO_ASSIGN_OR_RETURN(const stored::Volume volume,
-                        co_await writer_.append_to_layer(
-                            parent, size, read_changes(context_.storage_pool, read_slots_, source, 1)));
+    CO_ASSIGN_OR_RETURN(
+        const stored::Volume volume,
+        co_await writer_.append_to_layer(parent, size,
+                                         read_merged_extents(context_.storage_pool, read_slots_, source, 1)));
     CO_RETURN_IF_ERROR(check_parent_is_unchanged(child, parent_id));
     const auto batch = inventory_.begin_batch();
     replace_layer_volume(child, volume, LayerId());
@@ -137,7 +138,7 @@ Task<Result<>> LayerCopier::merge_with_parent(Layer& child) {
       return {};
     };
     CO_RETURN_IF_ERROR(co_await writer_.write_layer(
-        std::move(prototype), size, read_changes(context_.storage_pool, read_slots_, source, 2),
+        std::move(prototype), size, read_merged_extents(context_.storage_pool, read_slots_, source, 2),
         take_volume));
   }
   log_info("merged a layer with its parent: disk={} layer_id={} parent_id={}", child.record.disk(),

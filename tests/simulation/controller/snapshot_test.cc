@@ -327,6 +327,32 @@ TEST_F(SmallPoolSnapshotTest, DeletionOfASmallSnapshotSealsNoDiskWhileThePoolIsF
   EXPECT_TRUE(export_volume("disk: 'd'") == (Chunks{{0, std::string(20 * kMiB, 'b')}}));
 }
 
+TEST_F(SmallPoolSnapshotTest, MergeKeepsZerosAboveDiscardedDataThatAHostHasCached) {
+  add_disk("d");
+  ASSERT_OK(fill_disk("d", 28 * kMiB, 'a'));
+  create_snapshot("s1", "d");
+  simulation.run_for(10s);
+  // The host then caches the blocks under the layer's volume ID.
+  call("DetachDisk", "name: 'd'");
+  attach_to_host("d");
+  ASSERT_EQ(read_contents("d"), "aaaaaaaaaa");
+  // Each resize adds a log, so both merges must copy their parent.
+  call("ResizeDisk", fmt::format("name: 'd' size: {}", kLargeSize));
+  write_contents("d", "..");
+  create_snapshot("s2", "d");
+  call("ResizeDisk", fmt::format("name: 'd' size: {}", 2 * kLargeSize));
+  create_snapshot("s3", "d");
+  // That copy does not fit, so only the first two blocks are discarded.
+  delete_snapshot("s1");
+  simulation.run_for(5s);
+  ASSERT_TRUE(wait_for_layer_count(3));
+  ASSERT_EQ(read_contents("d"), "..aaaaaaaa");
+
+  delete_snapshot("s2");
+  ASSERT_TRUE(wait_for_layer_count(2));
+  EXPECT_EQ(read_contents("d"), "..aaaaaaaa");
+}
+
 TEST_F(SnapshotTest, ListsHaveTheUsedBytesOfNewLayersBeforeTheNextScan) {
   const auto get_listed_bytes = [&] {
     simulation.run_for(5s);
