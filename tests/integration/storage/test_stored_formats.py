@@ -1,6 +1,6 @@
 """A cluster directory that an earlier release wrote must open whole.
 
-To write the archive of another release, run this in tests/:
+To write the archive of a new release, run this in tests/:
   HANDOFF_BUILD_DIR=RELEASE_BUILD PYTHONPATH=support \\
     python3 integration/storage/test_stored_formats.py ARCHIVE.tar.xz
 """
@@ -28,6 +28,8 @@ CHECKPOINTED_WRITES = [(sector, 1 + sector % 5, 2) for sector in range(0, 1500, 
 REPLAYED_WRITES = [(200, 17, 3), (900, 64, 0)]
 UNFLUSHED_WRITES = [(905, 3, 4)]
 ALL_WRITES = CHECKPOINTED_WRITES + REPLAYED_WRITES + UNFLUSHED_WRITES
+CLONE_WRITES = [(95, 10, 6), (450, 20, 0)]
+IOPS_LIMIT = 5000
 
 
 def generate_sectors(first_sector, sector_count, version):
@@ -90,7 +92,12 @@ def write_archive(cluster, archive_path):
     cluster.run_json("vm", "stop", "web")
     export = connect_to_export(cluster.attach_new_disk("data", "host-0", "1M", "base"))
     send_writes(export, CHECKPOINTED_WRITES)
-    export.flush()
+    cluster.run_json("snapshot", "create", "checkpoint", "--disk", "data")
+    cluster.run_json("disk", "limit", "data", "--iops", IOPS_LIMIT)
+    cluster.run_json("disk", "create", "clone", "--snapshot", "checkpoint")
+    clone_export = connect_to_export(cluster.run_json("disk", "attach", "clone", "--host", "host-0"))
+    send_writes(clone_export, CLONE_WRITES)
+    cluster.run_json("disk", "detach", "clone")
     cluster.wait_until_replicas_match()
     cluster.run_json("host", "cordon", "host-1")
     # A restart moves each index into table files. storage-2 then misses the remaining writes.
@@ -121,7 +128,7 @@ def read_disk(cluster, name):
     return path.read_bytes()
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "3101ec1", "0.2.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "3101ec1", "0.2.0", "0.3.0"])
 def test_the_records_and_data_of_a_release_open_whole(make_cluster, release):
     cluster = make_cluster()
     extract_archive(cluster, release)
@@ -148,6 +155,28 @@ def test_the_records_and_data_of_a_release_open_whole(make_cluster, release):
         export = connect_to_export(cluster.run_json("disk", "attach", "data", "--host", "host-0"))
         assert write_flushed_data(export, SECTOR_SIZE, 63 << 30) == export.pread(SECTOR_SIZE, 63 << 30)
         assert export.pread(SECTOR_COUNT * SECTOR_SIZE, 0) == compute_clone_contents(ALL_WRITES + new_writes)
+
+
+@pytest.mark.parametrize("release", ["0.3.0"])
+def test_the_snapshots_clones_and_limits_of_a_release_open_whole(make_cluster, release):
+    cluster = make_cluster()
+    extract_archive(cluster, release)
+    with isolate_cluster(cluster):
+        cluster.start()
+        assert cluster.wait_for_success("disk", "show", "data")["limits"]["iops"] == IOPS_LIMIT
+        snapshot_path = cluster.directory / "checkpoint.raw"
+        cluster.wait_for_success("snapshot", "export", "checkpoint", snapshot_path)
+        assert snapshot_path.read_bytes() == compute_clone_contents(CHECKPOINTED_WRITES)
+        export = connect_to_export(cluster.run_json("disk", "attach", "clone", "--host", "host-0"))
+        clone_contents = compute_clone_contents(CHECKPOINTED_WRITES + CLONE_WRITES)
+        assert export.pread(SECTOR_COUNT * SECTOR_SIZE, 0) == clone_contents
+
+        cluster.run_json("disk", "detach", "clone")
+        cluster.run_json("disk", "revert", "clone", "--snapshot", "checkpoint")
+        cluster.run_json("snapshot", "delete", "checkpoint")
+        assert read_disk(cluster, "clone") == compute_clone_contents(CHECKPOINTED_WRITES)
+        export = connect_to_owner(cluster, "data")
+        assert export.pread(SECTOR_COUNT * SECTOR_SIZE, 0) == compute_clone_contents(ALL_WRITES)
 
 
 if __name__ == "__main__":
