@@ -169,7 +169,8 @@ def test_the_documented_steps_keep_a_linux_guest_which_is_then_snapshotted_limit
                      "--log-dir", scratch_directory, "--exec", restart)
     guest.wait_for_progress()
 
-    # Steps 6 and 7.
+    # Steps 6 and 7. The signal of a reload would end a daemon of the previous release, and its guests.
+    run_program(get_program_path("handoff-host"), "reload", cluster.get_nodes()["host-0"]["pid"], exit_code=1)
     for name in ("host-0", "host-1"):
         upgrade_node(cluster, name)
     guest.assert_runs_only_on("host-0")
