@@ -37,10 +37,10 @@ Result<std::string> describe_process(Runtime& runtime) {
 // A wildcard listens on the advertised host, among others.
 std::string get_advertised_api_address(const std::string& api_address,
                                        const std::string& advertised_address) {
-  const bool is_wildcard = api_address.starts_with("0.0.0.0:") || api_address.starts_with("[::]:");
-  return is_wildcard ? advertised_address.substr(0, advertised_address.rfind(':')) +
-                           api_address.substr(api_address.rfind(':'))
-                     : api_address;
+  return daemon::is_wildcard_address(api_address)
+             ? advertised_address.substr(0, advertised_address.rfind(':')) +
+                   api_address.substr(api_address.rfind(':'))
+             : api_address;
 }
 
 Task<Result<>> serve_until_shutdown(const ProgramOptions& options, daemon::Context& context,
