@@ -123,6 +123,7 @@ Task<Result<>> CommandOperator::send_vm_command(NameCommand command) {
     vm_.record_start_request();
   }
   if (command.kind == Kind::kEnable) {
+    const auto start = context_.exposure.record_start_command(vm_);
     co_return discard_response(co_await fleet_.call_with_name("StartVm", vm_.name));
   }
   v1::CreateVmRequest request = fleet_.make_vm_request(vm_);

@@ -8,8 +8,10 @@ namespace {
 // For this long after a fault, its delayed requests can arrive, and a server can still count as full.
 constexpr Duration kFaultEffectDuration = 5s;
 constexpr char kPoolName[] = "pool";
+constexpr char kNetworkName[] = "network";
 
 std::string format_takeover_name(const VmOracle& vm) { return "takeover of " + vm.name; }
+std::string format_start_name(const VmOracle& vm) { return "start of " + vm.name; }
 
 }  // namespace
 
@@ -23,6 +25,7 @@ void FaultExposure::watch_requests(VmOracle& vm) {
     }
   };
   vm.on_boot = [this, &vm, &history](uint64_t /*epoch*/, const std::string& host_name) {
+    history.is_write_loss_excused |= is_exposed(kNetworkName) && is_exposed(format_start_name(vm));
     if (!std::exchange(history.is_write_loss_excused,
                        is_exposed(format_takeover_name(vm)) || is_exposed(host_name))) {
       vm.require_acknowledged_writes();
@@ -93,6 +96,12 @@ FaultExposure::Guard FaultExposure::expose_vm_to_takeover(const VmOracle& vm) {
 }
 
 FaultExposure::Guard FaultExposure::expose_pool_to_no_space() { return add_fault({kPoolName}); }
+
+FaultExposure::Guard FaultExposure::record_network_outage() { return add_fault({kNetworkName}); }
+
+FaultExposure::Guard FaultExposure::record_start_command(const VmOracle& vm) {
+  return add_fault({format_start_name(vm)});
+}
 
 Result<> FaultExposure::check_boots() const {
   for (const auto& [vm_name, history] : histories_) {

@@ -29,13 +29,17 @@ class FaultExposure {
   // Also excuses the loss of unflushed writes.
   Guard expose_vm_to_takeover(const VmOracle& vm);
   Guard expose_pool_to_no_space();
+  // Neither excuses anything by itself. While both have effects, a boot of `vm` may lose unflushed writes,
+  // because `vm start` takes a VM over from a host that is down without the grace periods.
+  Guard record_network_outage();
+  Guard record_start_command(const VmOracle& vm);
 
   // Precondition: check_recovery has succeeded. It causes the last boot of each VM.
   Result<> check_boots() const;
 
  private:
   struct Fault {
-    // Of nodes, VMs, takeovers or the pool.
+    // Of nodes, VMs, takeovers, start commands, the pool or the network.
     std::set<std::string> names;
     std::optional<Duration> end_time;
   };

@@ -5,6 +5,7 @@ namespace {
 
 // The nodes return one by one, within half of the takeover grace period.
 Task<> isolate_all_nodes(FaultContext& context) {
+  const auto outage = context.exposure.record_network_outage();
   std::vector<Node*> nodes = context.fleet.get_all_nodes();
   for (Node* node : nodes) {
     context.topology.isolate_node(*node);
