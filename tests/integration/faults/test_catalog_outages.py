@@ -114,8 +114,9 @@ def test_the_third_server_brings_the_catalog_back(cluster, scratch_directory, et
     cluster.wait_until_replicas_match()
 
 
-def test_a_full_pool_can_be_emptied_after_a_restore(make_cluster, scratch_directory):
-    cluster = start_fillable_cluster(make_cluster())
+@pytest.mark.parametrize("refuse_first", ["growing", "all"])
+def test_a_full_pool_can_be_emptied_after_a_restore(make_cluster, scratch_directory, refuse_first):
+    cluster = start_fillable_cluster(make_cluster(), refuse_first=refuse_first)
     backup = EtcdBackup(cluster, scratch_directory)
     expected = write_flushed_data(connect_to_export(cluster.attach_new_disk("kept")), MIB)
     fill_pool(connect_to_export(cluster.attach_new_disk("large", size="1G")))

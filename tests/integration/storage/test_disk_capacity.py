@@ -78,7 +78,9 @@ def test_a_flush_that_is_larger_than_the_pool_fails_and_the_disk_can_be_deleted(
     wait_until(lambda: small_pool.sum_storage_field("live_bytes") < MIB, "the space is reclaimed", 30)
 
 
-def test_discard_returns_space_to_a_full_pool(small_pool):
+@pytest.mark.parametrize("refuse_first", ["growing", "all"])
+def test_discard_returns_space_to_a_full_pool(make_cluster, refuse_first):
+    small_pool = start_fillable_cluster(make_cluster(), refuse_first=refuse_first)
     export = connect_to_export(small_pool.attach_new_disk("data", size="1G"))
     chunks = fill_pool(export)
     export.trim((len(chunks) - 2) * MIB, MIB)

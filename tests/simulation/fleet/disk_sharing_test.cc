@@ -90,5 +90,24 @@ TEST_F(SpaceSharingTest, GrowingDiskIsRefusedWhileAnotherContinues) {
   EXPECT_EQ(get_value(successor.read_block(block_count - 1)), 'b');
 }
 
+TEST_F(SpaceSharingTest, RefusedDiskKeepsItsFlushedDataAfterAPowerLoss) {
+  DiskClient writer = connect(attach_new_disk(kDiskName, source, 0));
+  const uint64_t flushed_count = grow_until_refused(writer) - kBlocksPerMiB;
+  source.get_node().cut_power();
+  for (Node* node : storage.get_nodes()) {
+    node->cut_power();
+  }
+  std::ranges::for_each(storage.get_nodes(), &Node::restart);
+  simulation.run_for(20s);
+
+  DiskClient successor = connect(attach_disk(destination, v1::ATTACH_MODE_TAKEOVER));
+  for (uint64_t block_index = kBlocksPerMiB - 1; block_index < flushed_count; block_index += kBlocksPerMiB) {
+    ASSERT_EQ(get_value(successor.read_block(block_index)), 'b') << "block_index=" << block_index;
+  }
+  ASSERT_OK(successor.discard_blocks(0, flushed_count / 2));
+  ASSERT_OK(successor.write_blocks(flushed_count, 'c', kBlocksPerMiB));
+  EXPECT_TRUE(wait_until([&] { return successor.flush().has_value(); }, 30s, 1s));
+}
+
 }  // namespace
 }  // namespace handoff::sim

@@ -99,6 +99,7 @@ RunConfig generate_run_config(uint64_t seed) {
     config.fleet.host_platform = wire::PLATFORM_VIRTUAL;
   }
   config.has_snapshots = random.generate_bool(0.3);
+  config.fleet.storage.limits_growth = random.generate_bool(0.75);
   return config;
 }
 

@@ -73,6 +73,7 @@ SimulatedStorageOptions make_storage_options(const bench::Fleet& fleet, Hardware
   return {.server_count = fleet.node_counts.at(NodeRole::kStorage),
           .shard_count = role.get_number("shards", 2),
           .capacity_bytes = role.get_number("capacity", 256 * kGiB),
+          .limits_growth = storage::ServerOptions().limits_growth,
           .device_bytes_per_second = role.get_number("device-bandwidth", 0),
           .device_operations_per_second = role.get_number("device-iops", 0),
           .added_sync_latency = role.get_duration("sync-latency", 0s),

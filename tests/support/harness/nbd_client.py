@@ -35,10 +35,10 @@ def write_flushed_data(export, byte_count, offset=0):
     return contents
 
 
-def start_fillable_cluster(cluster, capacity="64M", shard_count=1):
-    """Its servers refuse no disk until they are full for all."""
+def start_fillable_cluster(cluster, capacity="64M", shard_count=1, refuse_first="all"):
+    """With "all", its servers refuse no disk until they are full. The product's default is "growing"."""
     return cluster.start(*(f"--storage-option={option}" for option in
-                           (f"capacity={capacity}", f"shards={shard_count}", "refuse-first=all")))
+                           (f"capacity={capacity}", f"shards={shard_count}", f"refuse-first={refuse_first}")))
 
 
 def fill_pool(export, max_chunk_count=128):
