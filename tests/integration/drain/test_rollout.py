@@ -1,7 +1,8 @@
 import collections
-import contextlib
 import datetime
 import json
+import os
+import select
 import signal
 from pathlib import Path
 
@@ -155,19 +156,20 @@ def test_cancel_ends_the_drains_of_an_interrupted_rollout_for_good(cluster, comm
     assert cluster.run_json("vm", "show", "web")["host"] == "host-0"
 
 
-def test_a_drain_command_outlives_its_runner_and_ends_with_a_cancellation(cluster):
+def test_a_drain_command_outlives_its_runner_and_ends_with_a_cancellation(cluster, request):
     drain_command = GatedCommand(cluster)
     arguments = ["--exec", "false", "--drain-exec", drain_command.text, *drain_command.log_arguments]
     with start_runner(cluster, "host-0", *arguments):
-        pid = drain_command.wait_for_run("host-0")
+        # Unlike the PID, which a busy machine reuses within seconds, it names only this process.
+        process_descriptor = os.pidfd_open(drain_command.wait_for_run("host-0"))
+    request.addfinalizer(lambda: os.close(process_descriptor))
     assert cluster.list_cordoned_hosts() == ["host-0"]
     with start_runner(cluster, "resume", *drain_command.log_arguments) as runner:
         wait_for_lease_renewals(cluster)
+        assert not select.select([process_descriptor], [], [], 0)[0], "the command has exited"
         cluster.run_json("rollout", "cancel", *drain_command.log_arguments)
         runner.communicate()
-    status_path = Path(f"/proc/{pid}/status")
-    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-        assert "zombie" in status_path.read_text()
+    assert select.select([process_descriptor], [], [], 0)[0], "the command has not exited"
     assert drain_command.list_hosts() == ["host-0"]
     assert cluster.run_json("drain", "list")["drains"] == cluster.list_cordoned_hosts() == []
 
