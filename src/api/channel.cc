@@ -84,9 +84,9 @@ Result<> check_local_address(const std::string& address) {
 }
 
 Result<std::shared_ptr<grpc::Channel>> create_channel(const std::string& address,
-                                                      const std::optional<security::TlsFiles>& tls) {
+                                                      const std::optional<security::TlsFiles>& tls,
+                                                      grpc::ChannelArguments arguments) {
   skip_finalizers_at_exit();
-  grpc::ChannelArguments arguments;
   arguments.SetMaxReceiveMessageSize(kMaxMessageSize);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   // It connects to all addresses of a name at once. The default policy waits 20 s for one that drops packets.

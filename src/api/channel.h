@@ -2,6 +2,7 @@
 
 #include <grpcpp/channel.h>
 #include <grpcpp/security/credentials.h>
+#include <grpcpp/support/channel_arguments.h>
 
 #include <optional>
 
@@ -33,6 +34,7 @@ Result<> check_local_address(const std::string& address);
 // proxies and reconnects quickly. After the first call, exit() skips the static destructors and exit handlers
 // that were registered earlier.
 Result<std::shared_ptr<grpc::Channel>> create_channel(const std::string& address,
-                                                      const std::optional<security::TlsFiles>& tls);
+                                                      const std::optional<security::TlsFiles>& tls,
+                                                      grpc::ChannelArguments arguments = {});
 
 }  // namespace handoff::api

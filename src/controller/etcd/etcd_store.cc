@@ -10,6 +10,13 @@
 namespace handoff::controller {
 namespace {
 
+// A stopping etcd can end a stream without grpc-status, on which gRPC's retry filter aborts the process.
+grpc::ChannelArguments make_etcd_channel_arguments() {
+  grpc::ChannelArguments arguments;
+  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
+  return arguments;
+}
+
 namespace etcd = etcdserverpb;
 
 // Short enough to try a second member within one lease.
@@ -243,7 +250,7 @@ Result<std::unique_ptr<MetadataStore>> connect_to_etcd(Runtime& runtime,
   std::vector<EtcdEndpoint> connections;
   for (const std::string& address : endpoints) {
     ASSIGN_OR_RETURN(const std::shared_ptr<grpc::ChannelInterface> channel,
-                     api::create_channel(address, tls));
+                     api::create_channel(address, tls, make_etcd_channel_arguments()));
     connections.push_back({address, {channel, channel, channel, channel, channel}});
   }
   return std::make_unique<EtcdStore>(runtime, std::move(connections));
