@@ -231,6 +231,19 @@ def test_only_a_pending_takeover_may_end_the_owner_without_an_export(tmp_path, c
     assert (history.is_released, history.is_dropped) == (is_released, is_released)
 
 
+@pytest.mark.parametrize("source_host, is_released", [("host-0", True), ("host-1", False)])
+def test_a_transfer_shows_whether_a_pending_takeover_has_completed(tmp_path, source_host, is_released):
+    (tmp_path / "logs").mkdir()
+    cluster = unittest.mock.Mock(directory=tmp_path)
+    cluster.run_json.side_effect = [{}, {"error": {"code": "pending"}}, {"source_host": source_host}]
+    operator = DiskOperator(cluster, "disk", random.Random(1), {})
+    operator.set_owner(unittest.mock.Mock(history=ExportHistory("host-0", "uri")))
+    operator.attach_disk("host-1", "--takeover")
+    operator.transfer_disk("host-2")
+    operator.judge_end_of_ownership("host-2")
+    assert operator.owner.history.is_released == is_released
+
+
 @pytest.mark.parametrize("outcomes, observed, is_violation", [
     pytest.param({"enable": "succeeded"}, NameState(1), True, id="undone_start"),
     pytest.param({"delete": "succeeded"}, NameState(1), True, id="undone_deletion"),

@@ -84,11 +84,12 @@ class DiskOperator:
         # A takeover or a transfer has no export if its host has failed since.
         if next_host is None:
             is_taken_over = any(self.had_fault(*takeover) for takeover in self.takeover_times.items())
-            is_taken_over |= bool(self.pending_takeover_hosts)
             is_handed_off = any(self.had_fault(host, history.ownership_time) for host in self.transfer_hosts)
         else:
             is_taken_over = next_host in self.takeover_times
             is_handed_off = next_host in self.transfer_hosts
+        # A pending takeover may complete unobserved, and its host may then be the source of a transfer.
+        is_taken_over |= bool(self.pending_takeover_hosts)
         is_lost = history.has_host_fault and not (next_host and is_handed_off)
         history.is_released |= not is_taken_over and not is_lost
         history.is_dropped = not (is_taken_over or is_handed_off or is_lost or self.is_detach_requested)

@@ -117,7 +117,9 @@ class GroupOperator:
         self.snapshots.check_and_delete_all()
 
     def wait_for_merges(self, disk):
-        wait_until(lambda: self.cluster.wait_for_success("disk", "show", disk.name)["layer_count"] <= 1,
+        """After a violation, snapshots may remain."""
+        wait_until(lambda: self.snapshots.violations
+                   or self.cluster.wait_for_success("disk", "show", disk.name)["layer_count"] <= 1,
                    f"the layers of {disk.name} are merged")
 
     def find_violations(self):

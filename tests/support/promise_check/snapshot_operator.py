@@ -173,10 +173,10 @@ class SnapshotOperator:
             self.compare_file(later, disk_name, whole_path, f"export since {earlier.record.name}")
 
     def export_disk(self):
-        """It fails if storage receives a write meanwhile."""
+        """It fails if storage receives a write meanwhile, and with not_found after a revert."""
         name, path = self.generator.choice(self.disks).name, self.directory / "disk.raw"
         start_time = time.monotonic()
-        if len(self.disk_exports) < MAX_DISK_EXPORT_COUNT and self.run_on_snapshot(
+        if len(self.disk_exports) < MAX_DISK_EXPORT_COUNT and not self.run_command(
                 "disk", "export", name, path, "--force"):
             self.disk_exports.append(Snapshot("export", start_time, time.monotonic(),
                                               contents={name: read_contents(path, name)}))
