@@ -102,10 +102,10 @@ class SnapshotOperator:
     def run_command(self, *arguments):
         return run_until_outcome(self.cluster, self.counts, *arguments)
 
-    def run_on_snapshot(self, *arguments):
+    def run_on_snapshot(self, *arguments, accepted_code=None):
         """Precondition: all that `arguments` name exists. Returns whether the command has succeeded."""
         code = self.run_command(*arguments)
-        if code in ("not_found", "already_exists", "data_loss"):
+        if code in {"not_found", "already_exists", "data_loss"} - {accepted_code}:
             self.violations.append(("wrong_answer", f"{arguments} returned {code}"))
         return not code
 
@@ -176,8 +176,8 @@ class SnapshotOperator:
         """It fails if storage receives a write meanwhile, and with not_found after a revert."""
         name, path = self.generator.choice(self.disks).name, self.directory / "disk.raw"
         start_time = time.monotonic()
-        if len(self.disk_exports) < MAX_DISK_EXPORT_COUNT and not self.run_command(
-                "disk", "export", name, path, "--force"):
+        if len(self.disk_exports) < MAX_DISK_EXPORT_COUNT and self.run_on_snapshot(
+                "disk", "export", name, path, "--force", accepted_code="not_found"):
             self.disk_exports.append(Snapshot("export", start_time, time.monotonic(),
                                               contents={name: read_contents(path, name)}))
 
