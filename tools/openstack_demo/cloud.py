@@ -131,6 +131,8 @@ class Instance:
         return wait_until(find_server, f"{self.name} is {expected_status}")
 
     def start_migration(self, host: str) -> None:
+        # The rollback of an earlier attempt can outlast its record, and Nova refuses the host until then.
+        wait_until(lambda: not self.get_directory(host).exists(), f"{host} has no files of {self.name}")
         previous_count = len(self.list_migrations())
         self.run_action("os-migrateLive", {"host": host, "block_migration": "auto"})
         wait_until(lambda: len(self.list_migrations()) > previous_count, "Nova has recorded the migration")
@@ -162,10 +164,12 @@ class Instance:
         return [name for name, host in self._cloud.hosts.items()
                 for _ in range(host.count_qemu_processes(self.domain_name))]
 
+    def get_directory(self, host: str) -> Path:
+        return self._cloud.hosts[host].directory / "var/lib/nova/instances" / str(self.id)
+
     def read_console(self, host: str | None = None) -> str:
         """Omits an incomplete last line. It does not depend on the host's daemons."""
-        directory = self._cloud.hosts[host or self.get_host()].directory
-        path = directory / f"var/lib/nova/instances/{self.id}/console.log"
+        path = self.get_directory(host or self.get_host()) / "console.log"
         text = path.read_text(errors="replace") if path.exists() else ""
         return text[:text.rfind("\n") + 1]
 

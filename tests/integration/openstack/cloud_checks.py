@@ -255,9 +255,7 @@ def test_long_guest_that_ends_during_the_copy_stays_on_its_source(cloud):
 
 def test_long_deletion_ends_a_guest_that_has_moved_without_nova(cloud):
     instance = Instance(cloud, "lost", "host-0")
-    source_directory, destination_directory = (cloud.hosts[host].directory / "var/lib/nova/instances"
-                                               for host in ("host-0", "host-1"))
-    run_program("cp", "--archive", source_directory / instance.id, destination_directory)
+    run_program("cp", "--archive", instance.get_directory("host-0"), instance.get_directory("host-1"))
     cloud.hosts["host-0"].run_virsh("migrate", "--live", "--p2p", "--persistent", "--undefinesource",
                                     instance.domain_name, "qemu+tcp://host-1/system")
     delete_instance(cloud, instance)
