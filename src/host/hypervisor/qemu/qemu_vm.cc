@@ -74,10 +74,18 @@ void QemuVm::initialize_adopted(const DetachedState& state) {
   needs_cont_ = state.is_incoming();
   awaits_first_resume_ = state.awaits_first_resume();
   abort_.spawn([this]() -> Task<> {
-    if (config_.spec.qemu().uses_libvirt()) {
-      co_await restore_gate();
-    }
+    // QEMU may not answer until the gate listens. But it refuses the commands of other tasks that precede
+    // qmp_capabilities, so nothing may delay that one.
+    const Future<bool> gate_restored;
+    TaskScope gate_restoration;
+    gate_restoration.spawn([this, gate_restored]() -> Task<> {
+      if (config_.spec.qemu().uses_libvirt()) {
+        co_await restore_gate();
+      }
+      gate_restored.set_value(true);
+    });
     std::ignore = co_await open_session(kNoCommandTimeout);
+    co_await gate_restored.wait();
     std::ignore = co_await condition_.refresh_panic_state();
     co_await adoption_->may_run.wait();
     co_await recover_run_state();
@@ -386,6 +394,12 @@ void QemuVm::handle_event(const Json& event) {
   } else if (name == "SHUTDOWN" && is_incoming_) {
     // The process would wait for a flush of its disks, which hold all requests until the commit.
     exit_.set_value({.reason = "QEMU was terminated before it had received the guest"});
+  } else if (name == "SHUTDOWN" && get_string(event, "/data/reason") == "host-signal") {
+    // QEMU exits only after the guest's queued requests.
+    tasks_.spawn([this]() -> Task<> {
+      const auto limit_suspension = config_.suspend_rate_limits();
+      co_await exit_.wait();
+    });
   } else if (name == "RESET") {
     is_powered_off_ = false;
   } else if (name == "BLOCK_IO_ERROR" && get_string(event, "/data/action") == "stop") {

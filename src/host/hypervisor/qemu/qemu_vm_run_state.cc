@@ -68,6 +68,7 @@ Task<Result<>> QemuVm::restore_pause() {
   if (!std::exchange(is_paused_by_client_, false)) {
     co_return {};
   }
+  const auto limit_suspension = config_.suspend_rate_limits();
   co_return co_await run_command("stop", Json::object(), kNoCommandTimeout);
 }
 

@@ -403,6 +403,7 @@ Task<Result<>> DomainVm::pause_for_reconnection(Duration timeout) {
   if (get_string(status, "/status") == "running") {
     is_paused_for_reconnection_ = true;
     notify_state_observer();
+    const auto limit_suspension = get_config().suspend_rate_limits();
     CO_RETURN_IF_ERROR(co_await get_monitor().execute_command("stop", Json::object(), timeout));
   }
   co_return {};
@@ -462,6 +463,8 @@ bool DomainVm::can_interrupt_requests() const {
 
 // Without a reconnect delay, QEMU connects only because of a request, and fails that request.
 Task<Result<>> DomainVm::reconnect_disks() {
+  // The guest stays stopped until these reads have completed, and the requests of a stop that has timed out.
+  const auto limit_suspension = get_config().suspend_rate_limits();
   const Json flat{{"flat", true}};
   CO_ASSIGN_OR_RETURN(const Json nodes, co_await get_monitor().execute_command("query-named-block-nodes",
                                                                                flat, kNoCommandTimeout));
