@@ -109,7 +109,13 @@ Result<uint64_t> parse_quantity(std::string_view text, const Quantity& quantity)
     return make_error(ErrorCode::kInvalidArgument, "{} {} is too large or has too many digits", quantity.name,
                       quote_text(text));
   }
-  return static_cast<uint64_t>(mantissa * *multiplier / divisor);
+  const auto value = static_cast<uint64_t>(mantissa * *multiplier / divisor);
+  // For a limit or a timeout, 0 can mean none.
+  if (value == 0 && mantissa != 0) {
+    return make_error(ErrorCode::kInvalidArgument, "{} {} would be rounded to 0: expected a value such as {}",
+                      quantity.name, quote_text(text), quantity.examples);
+  }
+  return value;
 }
 
 std::string format_quantity(double value, std::span<const Unit> units) {

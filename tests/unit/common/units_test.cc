@@ -15,6 +15,12 @@ TEST(UnitsTest, ParsesEverySpellingOfASizeAsBinary) {
   EXPECT_EQ(parse_size("18446744073709551615B").value(), UINT64_MAX);
 }
 
+TEST(UnitsTest, RejectsAFractionThatWouldBecomeZero) {
+  EXPECT_ERROR(parse_bandwidth("0.5"), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(parse_bandwidth("0.0M").value(), 0);
+  EXPECT_EQ(parse_size("0.001K").value(), 1);
+}
+
 TEST(UnitsTest, RejectsMalformedAndOverflowingSizes) {
   for (const char* text : {"", "M", ".", "-1", "1,5G", "1.2.3", "1e3", "0x10", "1 0", "1X", "1MiBs", "16384P",
                            "18446744073709551616", "340282366920938463463374607431768211457"}) {
