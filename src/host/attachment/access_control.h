@@ -85,10 +85,13 @@ class AccessControl {
     }
     return !operations.empty();
   }
+  uint64_t count_delayed_replies(size_t disk_index) const {
+    return std::ranges::count(delayed_replies_, disk_index, &DelayedReply::disk_index);
+  }
   // Delays the reply to a request that has succeeded. Like any other, it then needs a valid lease.
   Task<Result<>> delay_reply(size_t disk_index, RequestType type, TimePoint reply_time) {
     {
-      const auto reply = delayed_replies_.emplace(delayed_replies_.end(), type.name);
+      const auto reply = delayed_replies_.emplace(delayed_replies_.end(), disk_index, type.name);
       const ScopeExit erase_reply([&] { delayed_replies_.erase(reply); });
       co_await reply->released.wait_until(reply_time);
     }
@@ -233,8 +236,9 @@ class AccessControl {
   };
 
   struct DelayedReply {
-    explicit DelayedReply(std::string_view name) : operation(name) {}
+    DelayedReply(size_t index, std::string_view name) : disk_index(index), operation(name) {}
 
+    size_t disk_index;
     std::string_view operation;
     Condition released;
   };

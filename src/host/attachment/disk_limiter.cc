@@ -8,6 +8,8 @@ namespace {
 // A client may catch up on this much idle time, so that its own delays do not keep it below its limit.
 constexpr Duration kMaxCatchUpDuration = 100ms;
 constexpr int kCostAverageDivisor = 8;
+// Under a low limit, no later request would correct the latency of one that met a stall.
+constexpr Duration kMaxLatencyAge = 5s;
 
 }  // namespace
 
@@ -52,12 +54,23 @@ void DiskLimiter::add_bucket(const wire::DiskRateKind& kind, double rate, double
   buckets_.push_back({kind, TokenBucket(rate, capacity + burst_credit), burst_credit});
 }
 
+RequestCost DiskLimiter::get_recent_cost() const {
+  return {.latency = last_request_time_ > get_time() - kMaxLatencyAge ? mean_cost_.latency : 0s,
+          .written_bytes = mean_cost_.written_bytes};
+}
+
+std::optional<RequestCost> DiskLimiter::find_cost_if_limited_since(TimePoint time) const {
+  return last_delayed_reply_time_ > time ? std::optional(get_recent_cost()) : std::nullopt;
+}
+
 TimePoint DiskLimiter::charge_request(RequestKind kind, uint64_t size, Duration latency) {
+  const TimePoint now = get_time();
+  mean_cost_ = get_recent_cost();
+  last_request_time_ = now;
   mean_cost_.latency += (latency - mean_cost_.latency) / kCostAverageDivisor;
   mean_cost_.written_bytes +=
       (static_cast<double>(kind == RequestKind::kRead ? 0 : size) - mean_cost_.written_bytes) /
       kCostAverageDivisor;
-  const TimePoint now = get_time();
   TimePoint reply_time = now;
   for (Bucket& bucket : buckets_) {
     if (const double count = bucket.count_tokens(kind, size); count > 0) {

@@ -32,9 +32,7 @@ class DiskLimiter {
   void refund_request(RequestKind kind, uint64_t size);
 
   // Returns nullopt unless a limit has delayed a reply until after `time`.
-  std::optional<RequestCost> find_cost_if_limited_since(TimePoint time) const {
-    return last_delayed_reply_time_ > time ? std::optional(mean_cost_) : std::nullopt;
-  }
+  std::optional<RequestCost> find_cost_if_limited_since(TimePoint time) const;
 
  private:
   struct Bucket {
@@ -48,10 +46,12 @@ class DiskLimiter {
 
   void add_bucket(const wire::DiskRateKind& kind, double rate, double burst_credit);
   void create_buckets();
+  RequestCost get_recent_cost() const;
 
   wire::VersionedDiskLimits limits_;
   std::vector<Bucket> buckets_;
   RequestCost mean_cost_;
+  TimePoint last_request_time_ = TimePoint::min();
   TimePoint last_delayed_reply_time_ = TimePoint::min();
 };
 

@@ -52,7 +52,8 @@ Task<> QueueEstimator::sample_queue() {
            .increase = subtract_counters(counters, previous),
            .flush_bytes_per_second = caches[index]->get_writeback_status().flush_bytes_per_second,
            .can_be_saved = queue.can_be_saved,
-           .rate_limited_cost = attachment_.get_limiter(index).find_cost_if_limited_since(previous_time)});
+           .rate_limited_cost = attachment_.get_limiter(index).find_cost_if_limited_since(previous_time),
+           .delayed_reply_count = attachment_.get_access().count_delayed_replies(index)});
     }
     const QueueLoad load = combine_loads(loads);
     // The link may be slower than assumed. The measurement sends no more than the pause would.

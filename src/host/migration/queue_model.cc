@@ -61,9 +61,13 @@ DiskLoad add_sample(DiskLoad load, const DiskSample& sample) {
 
   load.rate_limited_request_seconds.reset();
   if (const std::optional<attachment::RequestCost>& cost = sample.rate_limited_cost) {
-    load.rate_limited_request_seconds =
-        estimate_stopped_seconds(1, cost->latency) +
+    const double executed_fraction =
+        std::min(sample.delayed_reply_count / std::max<double>(sample.queue_length, 1), 1.0);
+    const double execution_seconds =
+        estimate_stopped_seconds(0, cost->latency) +
         (sample.flush_bytes_per_second > 0 ? cost->written_bytes / sample.flush_bytes_per_second : 0);
+    load.rate_limited_request_seconds =
+        to_seconds(kMinRequestDuration) + (1 - executed_fraction) * execution_seconds;
   }
   return load;
 }

@@ -32,6 +32,8 @@ struct DiskSample {
   bool can_be_saved = true;
   // Present if a rate limit of the disk has delayed a reply in the interval.
   std::optional<attachment::RequestCost> rate_limited_cost = std::nullopt;
+  // The queued requests that have been executed, and only wait for a rate limit.
+  uint64_t delayed_reply_count = 0;
 };
 
 // Sums over the samples of one disk, which decay with each sample.

@@ -264,6 +264,28 @@ TEST_F(DiskLimitTest, AbortedPausesDoNotAddToTheDelayOfLaterRequests) {
   EXPECT_THAT(measure_guest_iops(vm), is_near_rate(20));
 }
 
+// The admission multiplies this latency by the length of the guest's queue.
+TEST(DiskLimiterTest, LatencyOfAStallExpiresWhileAllRepliesAreDelayed) {
+  Simulation simulation(get_seed());
+  simulation.add_node("node").run([](Runtime&) -> Task<> {
+    wire::VersionedDiskLimits limits;
+    limits.set_version(1);
+    limits.mutable_limits()->set_bytes_per_second(kBlockSize);
+    attachment::DiskLimiter limiter;
+    limiter.set_limits(limits);
+    const auto get_cost = [&] { return limiter.find_cost_if_limited_since(get_time()).value(); };
+    for (int index = 0; index < 16; ++index) {
+      limiter.charge_request(attachment::RequestKind::kWrite, kMiB, 300ms);
+    }
+    EXPECT_GT(get_cost().latency, 200ms);
+    co_await sleep_for(10s);
+    EXPECT_EQ(get_cost().latency, 0s);
+    EXPECT_GT(get_cost().written_bytes, kMiB / 2);
+    limiter.charge_request(attachment::RequestKind::kWrite, kMiB, 1ms);
+    EXPECT_LE(get_cost().latency, 1ms);
+  });
+}
+
 struct PauseCase {
   std::string name;
   bool can_repeat_requests = false;

@@ -39,6 +39,19 @@ TEST(QueueModelTest, IntervalWithoutACompletionCountsAsOneRequest) {
   EXPECT_NEAR(estimate_milliseconds({.interval = 50ms, .queue_length = 4}), 200, 0.01);
 }
 
+TEST(QueueModelTest, RequestsThatOnlyWaitForARateLimitAreNotExecutedAgain) {
+  DiskSample sample{.interval = 50ms,
+                    .queue_length = 32,
+                    .flush_bytes_per_second = 1e8,
+                    .rate_limited_cost = attachment::RequestCost{.latency = 16ms, .written_bytes = 4e5}};
+  const double min_milliseconds = 32 * to_milliseconds(kMinRequestDuration);
+  EXPECT_NEAR(estimate_milliseconds(sample), min_milliseconds + 32 * 5, 0.01);
+  sample.delayed_reply_count = 24;
+  EXPECT_NEAR(estimate_milliseconds(sample), min_milliseconds + 8 * 5, 0.01);
+  sample.delayed_reply_count = 40;
+  EXPECT_NEAR(estimate_milliseconds(sample), min_milliseconds, 0.01);
+}
+
 TEST(QueueModelTest, BurstDecaysWithinTwentySamples) {
   DiskLoad load = add_sample({}, kSteadySample);
   for (int index = 0; index < 20; ++index) {
