@@ -40,6 +40,14 @@ Real guests with 32 writers, on a machine at a load average of 40 to 50, alterna
 | QEMU 10, `vm migrate` | 22, 38, 43, 19 | 156, 18, 36, 35 |
 | An adopted domain, `virsh migrate` | 71, 88, 65, 76 | 58, 52, 83, 132 |
 
+An independent test at 4 KiB/s and 1 IOPS found three more cases, all with adopted domains:
+
+| Case | Cause |
+|---|---|
+| A reload failed after 60 s, and a graceful stop took 100 s, with the guest frozen | The pause of a domain without `error_policy='stop'` did not suspend the limits. Only reads showed it, because the host interrupts the writes of a stopped guest. |
+| `virsh destroy` took 10 s, until libvirt killed QEMU | QEMU completes its queue before it exits. |
+| A migration after a crash of the daemon was refused, with estimates of 532 and 201 ms for about 32 requests | The mean latency was that of the requests that had waited for the restart, and no later one corrected it, so it now expires. The estimate also counted the requests that had been executed already. |
+
 ## Moving with the disk
 
 Limits are a field of the disk's layout, which already reaches every owner, every destination and the records that survive the daemon. Layouts can arrive out of order, so the field has a version. It is the
