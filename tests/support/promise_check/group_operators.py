@@ -1,6 +1,7 @@
 """Moves and reverts a standalone disk or a VM, while a SnapshotOperator works on the same disks."""
 
 import collections
+import math
 import random
 import threading
 import time
@@ -18,6 +19,9 @@ from promise_check.snapshot_operator import SnapshotOperator, make_replacement_h
 
 # The clients offer about four times as many.
 WRITE_IOPS_LIMIT = 40
+# A command can overtake one that was started this much earlier.
+COMMAND_REORDERING_SECONDS = 1
+PENDING_TAKEOVER_SECONDS = 60
 
 
 class RevertibleDisk(DiskOperator):
@@ -28,6 +32,23 @@ class RevertibleDisk(DiskOperator):
     client_class = ProbingClient
     # A disk with an incoming export gets no snapshot.
     incoming_share = 0.15
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        # The start of each takeover, and the latest time of its effect.
+        self.takeover_intervals = []
+
+    def attach_disk(self, host, *arguments):
+        interval = [time.monotonic(), math.inf]
+        if "--takeover" in arguments:
+            self.takeover_intervals.append(interval)
+        super().attach_disk(host, *arguments)
+        interval[1] = time.monotonic() + PENDING_TAKEOVER_SECONDS * (host in self.pending_takeover_hosts)
+
+    def may_follow_takeover(self, start_time):
+        """Returns whether a command may have reached the leader during a takeover, and waited for it."""
+        return any(first < start_time + COMMAND_REORDERING_SECONDS and start_time < last
+                   for first, last in self.takeover_intervals)
 
     def had_daemon_restart(self, host, start_time):
         return self.had_fault(get_daemon_key(host), start_time)

@@ -18,7 +18,7 @@ class Snapshot:
     start_time: float
     # When the client learned that the command had succeeded.
     end_time: float
-    # A fault may have delayed the command's arrival at the leader until after a crash and a takeover.
+    # The command may have reached the leader only during or after a takeover.
     may_be_delayed: bool = False
     # By disk name: the first contents that were read, as a list of (first sector, versions).
     contents: dict = dataclasses.field(default_factory=dict)

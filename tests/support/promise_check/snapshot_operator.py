@@ -123,6 +123,7 @@ class SnapshotOperator:
         if self.run_on_snapshot("snapshot", "create", name, *source):
             may_be_delayed = any(end_time > start_time - LEADER_SEARCH_SECONDS
                                  for node, end_time in self.recovery_times.items() if "host" not in node)
+            may_be_delayed |= disk.may_follow_takeover(start_time)
             self.records.append(Snapshot(name, start_time, time.monotonic(), may_be_delayed))
             self.snapshots.append(ListedSnapshot(self.records[-1], origins))
             for disk_name in origins:
