@@ -6,6 +6,7 @@ Why the product is as it is. An entry describes the code of its time, and later 
 |---|---|---|
 | [A design decision](#decisions) | `decisions/NAME.md` | The problem, every option with its figures, what failed, and the reason for the choice |
 | [A bug](#bugs-by-cause) | `bugs/COMPONENT/NAME.md` | Its symptom, cause, fix, cost and regression test, if it teaches more than its commit and its test |
+| [Figures of development builds](earlier-figures.md) | `earlier-figures.md` | The measurements that the release did not repeat, and their methods |
 
 Add each new entry to this index. The grouping is model-labelled.
 

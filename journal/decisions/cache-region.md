@@ -54,7 +54,7 @@ It shows when the guest ends in the same crash, or reads first. The mutation tes
 The hot case is 17% slower inside the cache, and about 1% of the 4,500 ns that a write through NBD costs the daemon. Comparing the two daemons under `fio` failed: at a load average of 100, equal runs differed by 60%.
 In a profile of the hot case, the publishing function had 2.2% of the daemon's samples, and all copies 1.3%.
 
-[Two later series](../../docs/performance.md#the-cache-region) compared the daemons again. We expected a machine that ran nothing else to decide it, but its physical host had other tenants, and its runs were minutes apart:
+[Two later series](../earlier-figures.md#the-cache-region) compared the daemons again. We expected a machine that ran nothing else to decide it, but its physical host had other tenants, and its runs were minutes apart:
 the three pairs of `680597bf` and `1c620f15` differed by +33%, -8% and +9% of CPU time at depth 32, and by +17%, -8% and +30% at depth 1. Ten pairs of adjacent 2 s runs on the shared machine,
 in alternating order, had a much smaller spread, and their medians differed by -2%. Their newer build was a few commits before `1c620f15`, with the same cache and NBD server.
 

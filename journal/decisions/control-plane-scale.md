@@ -1,7 +1,7 @@
 # A control plane for thousands of hosts
 
 **Problem.** With 2,000 hosts, complete reports used two thirds of the idle leader's thread, and a failover took 12 s or more: 5 s for the lease, and most of the rest to load
-420,000 records. The new leader then sent every layout again. [The performance page](../../docs/performance.md#the-controller) has the figures of `1c620f15` on a machine that ran nothing else.
+420,000 records. The new leader then sent every layout again. [The performance page](../earlier-figures.md#the-controller) has the figures of `1c620f15` on a machine that ran nothing else.
 
 **Options.** Only the chosen ones were built.
 

@@ -1,6 +1,6 @@
 # Data path tuning
 
-[The manual](../../docs/performance.md#the-data-path-compared-with-ceph-rbd) has the method and the current figures. [TLS](tls-record-layer.md) and
+[The manual](../earlier-figures.md#the-data-path-compared-with-ceph-rbd) has the method and the current figures. [TLS](tls-record-layer.md) and
 [polling](busy-polling.md) have their own entries. The figures here are single runs of 1-3 s with TLS unless several are listed.
 Identical runs differ by up to 30%, and the device itself by as much between days, so a profile decided the close cases.
 

@@ -6,7 +6,7 @@ because it works on one segment, and a chunk's neighbors are in all the others.
 **Choice.** A separate task rewrites 1 MiB chunks in offset order. Its trigger is the read cost, so a write causes at most its blocks and
 16 KiB of rewriting. Index entries keep their sequences, which catch-up needs, so reads merge contiguous entries instead.
 
-**Result.** [Reads](../../docs/performance.md#sequential-reads) return to 0.69 to 1.03 of a fresh disk's rate, at a write amplification of 1.4 to 1.9.
+**Result.** [Reads](../earlier-figures.md#sequential-reads) return to 0.69 to 1.03 of a fresh disk's rate, at a write amplification of 1.4 to 1.9.
 A read immediately after the writes gains nothing: with 512-byte writes it is 19 times slower, and was 33 and 77 times slower on a loaded machine.
 
 ## Reading at once after 512-byte writes

@@ -1,7 +1,7 @@
 # Sharing a server's bandwidth and last space between disks
 
 `benchmarks/measure_disk_sharing.py` ran fio on two disks of three servers, whose devices were emulated at 100 MiB/s over a disk that other programs used. The load average was 15 to 60, and
-8 KiB commits alone ran at 480 to 1,800 a second. [The performance page](../../docs/performance.md#limits-and-sharing) has the final series.
+8 KiB commits alone ran at 480 to 1,800 a second. [The performance page](../earlier-figures.md#limits-and-sharing) has the final series.
 
 ## Readers were the larger problem
 

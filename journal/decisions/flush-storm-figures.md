@@ -1,6 +1,6 @@
 # Earlier figures of the flush storm
 
-The sections after the second are the storm benchmarks before the windows, the device model and the single commit. [The manual](../../docs/performance.md#the-flush-storm) has the current ones.
+The sections after the second are the storm benchmarks before the windows, the device model and the single commit. [The manual](../earlier-figures.md#the-flush-storm) has the current ones.
 
 ## The drain's regression
 

@@ -44,7 +44,7 @@ and the handler of a fatal signal marks everything except static data and its ow
 
 ## Measurements
 
-[The performance page](../../docs/performance.md#daemon-restarts) has the campaign and the stalls. Those are of `1c620f15`, on an AMD EPYC virtual machine that ran nothing else.
+[The performance page](../earlier-figures.md#daemon-restarts) has the campaign and the stalls. Those are of `1c620f15`, on an AMD EPYC virtual machine that ran nothing else.
 The first runs shared 32 cores with other work, and all but two had a nice value of -10. The reacquisition took 50 to 250 ms in them.
 
 | The kill follows the writes | Load average | Stall of each run, ms | The old daemon's exit, ms |

@@ -1,7 +1,7 @@
 # Compressing guest RAM
 
 **Problem.** Three cores fill 25 Gbit/s, so only sending less shortens such a drain. LZ4 shrinks the RAM of Debian guests to 38 to 46%, but takes 2.3 s/GiB, several times the rest of the relay.
-On a fast link, or on busy CPUs, it would slow the copy and the guests. [The manual](../../docs/performance.md#compressible-ram-on-a-slow-link) has the current figures.
+On a fast link, or on busy CPUs, it would slow the copy and the guests. [The manual](../earlier-figures.md#compressible-ram-on-a-slow-link) has the current figures.
 
 ## When to compress
 

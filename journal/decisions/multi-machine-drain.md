@@ -84,7 +84,7 @@ The largest parts of the candidate's p99 were the load at the destination (71 ms
 
 ## After the windows were corrected
 
-[The performance page](../../docs/performance.md#a-wave-on-separate-machines) has the audited runs of de2e104, and
+[The performance page](../earlier-figures.md#a-wave-on-separate-machines) has the audited runs of de2e104, and
 [another entry](windows-on-separate-machines.md) the variants that led to it. On the second set of machines it alternated with version 0.1,
 without an audit and timed by the hosts. The result of the fourth run was lost.
 

@@ -42,7 +42,7 @@ that admission is as old as the copy is long, and the pause deadline has to cove
 
 One RPC stream on a shard bounded a drain, and shared its event loop with disk requests. Each multifd channel now has a
 connection, a thread and a `flow::Window`, which replaces the window above. The relay no longer frames RPCs or computes checksums,
-and QEMU no longer waits at `pre-switchover` or for a return path. [The manual](../../docs/performance.md#ram-compared-with-plain-qemu) has the result.
+and QEMU no longer waits at `pre-switchover` or for a return path. [The manual](../earlier-figures.md#ram-compared-with-plain-qemu) has the result.
 
 These options alternated, in two runs of 5 migrations, for a guest with 1.5 of 2 GiB populated. The 32 cores were shared, and the
 load average rose from 11 to 79. Each figure is the median of a run.

@@ -5,7 +5,7 @@
 A snapshot must have every acknowledged write, also those in the host's cache, and stall the guest for at most 50 ms with 2 GiB dirty. It must be whole or absent after any crash. With 100 snapshots,
 uncached reads should keep 80% of their speed, and the pause its length. The storage engine has one version of a sector, so a snapshot is a switch to new logs.
 
-All figures are from a local cluster on a machine that other programs kept busy. [The performance page](../../docs/performance.md#snapshots) has the method.
+All figures are from a local cluster on a machine that other programs kept busy. [The performance page](../earlier-figures.md#snapshots) has the method.
 
 ## The switch
 
