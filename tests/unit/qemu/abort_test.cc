@@ -1,4 +1,4 @@
-// Which disk requests the abort of a migration fails, and when.
+// Which disk requests the abort of a migration or a stop of the guest fails, and when.
 
 #include <gmock/gmock.h>
 
@@ -40,6 +40,7 @@ class FakeQemu {
   }
 
   void interrupt_requests() {
+    ++interrupt_count;
     if (is_running) {
       is_draining = false;
       stop_guest();
@@ -73,7 +74,9 @@ class FakeQemu {
   std::optional<int> cleanup_delay_command_count;
   bool is_draining = false;
   bool is_running = false;
+  std::string stopped_run_state = "io-error";
   int stop_count = 0;
+  int interrupt_count = 0;
 
  private:
   static constexpr int kQueuedRequestCount = 1024;
@@ -119,7 +122,7 @@ class FakeQemu {
     } else if (command == "query-yank" && cleanup_delay_command_count) {
       co_return Json::array({{{"type", "migration"}}});
     } else if (command == "query-status") {
-      co_return Json{{"status", is_running ? "running" : "io-error"}};
+      co_return Json{{"status", is_running ? "running" : stopped_run_state}};
     } else if (command == "x-query-virtio") {
       co_return Json::array({{{"name", "virtio-blk"}, {"path", "/disk/virtio-backend"}}});
     } else if (command == "qom-get") {
@@ -275,6 +278,63 @@ TEST_P(AbortDuringRetryTest, RequestsThatFailAgainAreRepeated) {
 }
 
 INSTANTIATE_TEST_SUITE_P(AbortTimes, AbortDuringRetryTest, testing::Range(0, 20, 2));
+
+// A domain that does not migrate.
+class DomainStopTest : public AbortTest {
+ protected:
+  void run_domain(const std::function<Task<>()>& run_scenario) {
+    EXPECT_OK(simulation_.run([&](Runtime& runtime) -> Task<Result<>> {
+      TaskScope scope;
+      scope.spawn(qemu_.serve_commands());
+      auto process = std::make_unique<Process>(InstanceDirectory{"/nonexistent"});
+      CO_RETURN_IF_ERROR(process->detach());
+      wire::VmSpec spec;
+      spec.set_memory_bytes(256 * kMiB);
+      spec.mutable_qemu()->mutable_domain();
+      QemuVm vm(runtime,
+                {.spec = spec,
+                 .disks = {{}},
+                 .interrupt_requests = [this] { qemu_.interrupt_requests(); },
+                 .set_write_through = [](bool /*is_enabled*/) {}},
+                std::move(process), std::move(streams_.client));
+      CO_RETURN_IF_ERROR(co_await vm.initialize_new());
+      co_await sleep_for(100ms);
+      co_await run_scenario();
+      co_return {};
+    }));
+  }
+
+  void pause_guest() {
+    qemu_.is_running = false;
+    qemu_.stopped_run_state = "paused";
+    qemu_.send_message({{"event", "STOP"}});
+  }
+};
+
+TEST_F(DomainStopTest, BlockCopyDirectlyAfterAPauseIsNotInterrupted) {
+  run_domain([this]() -> Task<> {
+    pause_guest();
+    co_await sleep_for(20ms);
+    // The block job delays QEMU's answers.
+    qemu_.command_duration = 500ms;
+    co_await sleep_for(5s);
+  });
+  EXPECT_EQ(qemu_.interrupt_count, 0);
+  EXPECT_FALSE(qemu_.is_running);
+}
+
+TEST_F(DomainStopTest, FailedRequestAfterAPauseDoesNotWaitForStalledStorage) {
+  run_domain([this]() -> Task<> {
+    pause_guest();
+    co_await sleep_for(20ms);
+    qemu_.send_message({{"event", "RESUME"}});
+    qemu_.stopped_run_state = "io-error";
+    qemu_.stop_guest();
+    // The retry interval, the delay of the first interruption, and 64 interruptions take 184 ms.
+    co_await sleep_for(200ms);
+    EXPECT_TRUE(qemu_.is_running);
+  });
+}
 
 }  // namespace
 }  // namespace handoff::qemu

@@ -118,7 +118,20 @@ Task<> QemuVm::retry_failed_requests() {
   while (true) {
     co_await request_failed_.wait();
     if (!std::exchange(has_interrupted_requests_, false)) {
-      co_await sleep_for(kRequestRetryInterval);
+      const TimePoint retry_time = get_time() + kRequestRetryInterval;
+      // A client of libvirt may follow its pause with a block job, which delays QEMU's answers and does not
+      // repeat an interrupted write. So a pause is detected at once, and without an interruption.
+      if (config_.spec.qemu().has_domain() && may_start_guest()) {
+        const uint64_t previous_stop_count = stop_count_;
+        const Result<Json> response =
+            co_await monitor_.execute_command("query-status", Json::object(), kRequestRetryInterval);
+        if (response && is_client_pause(get_string(*response, "/status")) &&
+            stop_count_ == previous_stop_count) {
+          request_failed_ = {};
+          continue;
+        }
+      }
+      co_await sleep_until(retry_time);
     }
     if (!may_start_guest()) {
       continue;
