@@ -151,6 +151,7 @@ Add each new entry to this index. The grouping is model-labelled.
 - [The independent promise check](decisions/promise-check.md)
 - [Testing that a restore of etcd equals a failover](decisions/restore-property.md)
 - [Scheduling in the simulator](decisions/simulator-scheduling.md)
+- [Checking snapshots against a recorded history](decisions/snapshot-promise-check.md)
 - [Injecting network faults between real processes](decisions/fault-injection.md)
 - [Emulating a link without distorting the pause](decisions/link-emulation.md)
 - [Guest versions and history](decisions/guest-history.md)
