@@ -2,7 +2,7 @@
 """Compares the data path with Ceph RBD, nbdkit and the device, and prints a Markdown table.
 
 It installs missing Debian packages, and needs the programs of scripts/build.sh. Each system runs alone, on
-loopback, in a temporary directory. docs/performance.md has the method. One row takes a few seconds:
+loopback, in a temporary directory. journal/earlier-figures.md has the method. One row takes seconds:
 
   benchmarks/compare_data_path.py --systems handoff-tls --rows read --disk-counts 1 --runs 1
 """

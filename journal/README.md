@@ -34,6 +34,7 @@ Add each new entry to this index. The grouping is model-labelled.
 - [One durable commit for every VM](decisions/single-commit.md)
 - [The admission of a pause on top of flow-control windows](decisions/admission-with-windows.md)
 - [The rest of the pause](decisions/pause-floor.md)
+- [The figures of release 0.3.0](decisions/release-figures.md)
 - [The pause in a flush storm](decisions/flush-storm-pause.md)
 - [The gap of a Linux guest in a wave](decisions/switchover-priority.md)
 - [One state for a hosted group](decisions/hosted-group-life-cycle.md)
