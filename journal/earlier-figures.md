@@ -713,6 +713,17 @@ The stub runs kept their data in a tmpfs, without TLS. The last row ran at a loa
 With `--hosts 400 --storage-shards 1` and 5 TiB dirty, 2,560 VMs drained in 146 s, 1.11 times the floor, with a p99 pause of 11 ms. The busiest server wrote 8% more than the mean,
 which is most of the excess. That run had two commits in each pause, and no windows.
 
+## Flow-control windows
+
+Simulated, with 40 hosts that write 256 KiB records to 3 servers of 200 MiB/s (`storage_simulation_test --gtest_filter='FlushStormTest.*'`):
+
+| | With windows | Without |
+|---|---|---|
+| Device bandwidth used for payload | 98% | saturated |
+| Slowest host's throughput, relative to the mean | 0.97 | 0.77 |
+| Guest and switchover appends, p99 | 2.7 ms | 2.7 ms |
+| Writeback appends, p99 | 66 ms | 1,040 ms |
+
 ## Commits
 
 The commits that last changed the rows of each section's tables, oldest first. The measured build is no later than its row's commit. The linked entries name some builds exactly.
@@ -744,3 +755,4 @@ The commits that last changed the rows of each section's tables, oldest first. T
 | A rollout of a cell | `af7a9d7e` |
 | The loss of a zone | `d64b66d0`, `1c620f15`, `bd6fb351` |
 | Cost by fleet size | `9188e41e` |
+| Flow-control windows | Moved from `docs/internals/flow-control.md` as of `09b89828` |
