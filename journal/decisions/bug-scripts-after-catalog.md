@@ -79,3 +79,19 @@ The three scripts that no longer apply failed in their setup, as before. The oth
 | `pause_grows_with_vcpus_and_disks` | Four of six migrations aborted at 261 to 270 ms. In two repetitions, all were refused without a pause, which passes. It was marginal in 0.2.0 too. | Nothing. No pause reached 300 ms. |
 | `second_owner_after_etcd_restore` | Its setup expects a new disk on the three newest servers, and placement is now more random. | The test in the table above |
 | `restore_old_backup_during_upgrade` | Its setup runs servers of version 0.1 beside a current controller, which is no longer supported. | `test_upgrade.py`, from 0.2.0 |
+
+## Before release 0.3.0
+
+At `8ada399e`, six at a time at a load average of 60 to 150, 144 of 151 scripts passed: those above, and those for libvirt domains and drains. Four of the other seven no longer apply,
+as before: the three in [that table](#scripts-that-no-longer-apply), and `restore_old_backup_during_upgrade`.
+
+| Script | Result | What checks the case |
+|---|---|---|
+| `host_power_off_hides_dead_vm` | Its setup signals only the children of `handoff-host`, and QEMU is now a child of the daemon. | A variant that signals all descendants passes. |
+| `io_error_guest_paused_through_memory_copy` | Its setup fills the pool to pause another disk's guest. The filling disk is now refused first, and the guest continues. | A variant with `--refuse-first all` passes. |
+| `large_writes_never_converge` | Its transfer was refused, with a commit latency of 117 ms. It passed three times at a lower load, in 40 to 41 s, against 16 s at `00866bfb`. | `PauseTest.TransferIsAdmittedBetweenLargeWrites` |
+
+Four of the five scripts for fleets pass. `tls_reconnect_burst` failed on an earlier commit and was not repeated: all or nearly all of its 11,000 clients connect, but with 2.0 to 3.3 attempts each against its limit of 2.
+
+At `09d61b0d`, the setup of `returning_domain_crashes_host` failed in 3 of 35 runs on the loaded machine, because `virsh migrate` lost its destination. Three such failures on two saturated CPUs
+had their logs kept, and each was a safe abort for the pause deadline.
