@@ -1,0 +1,141 @@
+// The part of DomainVm that keeps a guest from seeing that its exports close their connections.
+
+#include "base/common/log.h"
+#include "host/hypervisor/qemu/libvirt/domain_vm.h"
+
+namespace handoff::qemu {
+namespace {
+
+using hypervisor::DiskAttachment;
+
+constexpr Duration kReconnectInterval = 2ms;
+constexpr Duration kPauseTimeout = 10s;
+constexpr Duration kRefreshRetryInterval = 1s;
+
+}  // namespace
+
+void DomainVm::record_error_policies(const std::vector<DomainDisk>& disks) {
+  const bool can_retry = std::ranges::all_of(
+      disks, [](const DomainDisk& disk) { return disk.disk_name.empty() || disk.stops_on_error; });
+  if (std::exchange(can_retry_requests_, can_retry) != can_retry) {
+    notify_state_observer();
+  }
+}
+
+// The disks' formats are unknown before the first refresh.
+bool DomainVm::can_repeat_requests() const {
+  return !handoff_disks_.empty() && can_retry_requests_ && can_interrupt_requests();
+}
+
+// A disk that arrived by block copy has kept the error policy of its device.
+Task<> DomainVm::wait_until_detachable() {
+  if (std::exchange(is_detach_prepared_, false) && is_paused_for_reconnection_) {
+    std::ignore = co_await reconnect_and_continue();
+  }
+  const bool needs_libvirtd = get_process().get_directory().has_recorded_process();
+  while (!co_await run_with_timeout(refresh_state(), kPauseTimeout, "reading the domain") && needs_libvirtd &&
+         !can_retry_requests_ && !has_guest_exited_) {
+    log_warning("the stop waits for libvirtd, which must pause a guest: vm={}", get_config().spec.name());
+    co_await sleep_for(kRefreshRetryInterval);
+  }
+}
+
+Task<> DomainVm::prepare_detach() {
+  if (!can_retry_requests_) {
+    is_detach_prepared_ = true;
+    std::ignore = co_await pause_for_reconnection(kPauseTimeout);
+  }
+}
+
+Task<Result<>> DomainVm::pause_for_reconnection(Duration timeout) {
+  CO_ASSIGN_OR_RETURN(const Json status,
+                      co_await get_monitor().execute_command("query-status", Json::object(), timeout));
+  if (is_paused_for_reconnection_) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "the guest is paused for an earlier reconnection");
+  }
+  if (get_string(status, "/status") == "running") {
+    is_paused_for_reconnection_ = true;
+    notify_state_observer();
+    const auto limit_suspension = get_config().suspend_rate_limits();
+    CO_RETURN_IF_ERROR(co_await get_monitor().execute_command("stop", Json::object(), timeout));
+  }
+  co_return {};
+}
+
+// Before libvirt 9.2, the guest's requests would fail until QEMU has connected again.
+Task<Result<>> DomainVm::renegotiate_export(std::string export_name, GuestDevice /*device*/) {
+  CO_RETURN_IF_ERROR(co_await check_no_block_job());
+  CO_RETURN_IF_ERROR(co_await pause_for_reconnection(kNoCommandTimeout));
+  get_config().close_connections(export_name);
+  co_return co_await reconnect_and_continue();
+}
+
+Task<Result<>> DomainVm::reconnect_and_continue() {
+  Result<> reconnection = co_await reconnect_disks();
+  if (is_paused_for_reconnection_) {
+    const Result<Json> continuation =
+        co_await get_monitor().execute_command("cont", Json::object(), kNoCommandTimeout);
+    is_paused_for_reconnection_ = false;
+    notify_state_observer();
+    CO_RETURN_IF_ERROR(continuation);
+  }
+  co_return reconnection;
+}
+
+Task<> DomainVm::reconnect_unless_running() {
+  const Result<Json> status =
+      co_await get_monitor().execute_command("query-status", Json::object(), kNoCommandTimeout);
+  if (status && get_string(*status, "/status") != "running") {
+    std::ignore = co_await reconnect_disks();
+  }
+}
+
+// An activation rereads the header of a qcow2 image, and closes the image permanently if that request fails.
+// QEMU or libvirt may have started one while no daemon was running. Only a new process can open the image.
+Task<> DomainVm::prepare_disk_activation() {
+  if (!is_supervised_) {
+    co_return;
+  }
+  co_await reconnect_unless_running();
+  const Json blocks =
+      (co_await get_monitor().execute_command("query-block", Json::object(), kNoCommandTimeout))
+          .value_or(Json());
+  for (const Json& block : get_array(blocks)) {
+    if (block.contains("qdev") && !block.contains("inserted") && !block.value("removable", true)) {
+      log_error("killing a domain whose QEMU has closed a disk's image: vm={} device={}",
+                get_config().spec.name(), get_string(block, "/qdev"));
+      co_return get_process().kill();
+    }
+  }
+}
+
+// QEMU closes a qcow2 image permanently if a request fails while it reactivates that after an abort.
+bool DomainVm::can_interrupt_requests() const {
+  return std::ranges::none_of(handoff_disks_, &DomainDisk::is_qcow2);
+}
+
+// Without a reconnect delay, QEMU connects only because of a request, and fails that request.
+Task<Result<>> DomainVm::reconnect_disks() {
+  // The guest stays stopped until these reads have completed, and the requests of a stop that has timed out.
+  const auto limit_suspension = get_config().suspend_rate_limits();
+  const Json flat{{"flat", true}};
+  CO_ASSIGN_OR_RETURN(const Json nodes, co_await get_monitor().execute_command("query-named-block-nodes",
+                                                                               flat, kNoCommandTimeout));
+  for (const DiskAttachment& disk : std::vector(get_config().disks)) {
+    for (const Json& node : get_array(nodes)) {
+      const bool is_match = get_string(node, "/drv") == "nbd" &&
+                            get_string(node, "/file").starts_with("nbd+unix:///" + disk.export_name);
+      const Json read{
+          {"command-line", fmt::format(R"(qemu-io {} "read -q 0 512")", get_string(node, "/node-name"))}};
+      // Only a request after the handshake makes QEMU adopt the connection and the export's size.
+      while (is_match && !get_config().has_used_connection(disk.export_name)) {
+        co_await sleep_for(kReconnectInterval);
+        CO_RETURN_IF_ERROR(
+            co_await get_monitor().execute_command("human-monitor-command", read, kNoCommandTimeout));
+      }
+    }
+  }
+  co_return {};
+}
+
+}  // namespace handoff::qemu
