@@ -80,6 +80,57 @@ TEST(DomainXmlTest, ASliceOrAFilterBlocksAResize) {
   EXPECT_THAT(list_blockers("</source>", "<slices/></source>"), is_blocked);
 }
 
+std::string make_handoff_source(const std::string& disk_name) {
+  return fmt::format("<source protocol='nbd' name='{}'><host socket='{}'/></source>", disk_name,
+                     kDefinitionSocket);
+}
+
+std::string make_overlay_disk(const std::string& top_source, const std::string& backing_source,
+                              const std::string& elements = "") {
+  return fmt::format(
+      "<disk><driver type='qcow2'/>{}<backingStore><format type='raw'/>{}<backingStore/></backingStore>{}"
+      "<target dev='vda'/></disk>",
+      top_source, backing_source, elements);
+}
+
+TEST(DomainXmlTest, ListsEveryImageOfADevice) {
+  using Role = DiskImage::Role;
+  using testing::FieldsAre;
+  const std::string xml = make_xml(
+      make_overlay_disk("<source file='/top'><reservations><source path='/helper'/></reservations></source>",
+                        make_handoff_source("base"),
+                        "<mirror><format type='raw'/>" + make_handoff_source("copy") + "</mirror>") +
+      "<disk device='cdrom'><source index='3'/></disk>");
+  const std::vector<DomainDisk> disks = describe_domain(xml).value().disks;
+  EXPECT_THAT(disks.at(0).images, ElementsAre(FieldsAre(Role::kTop, "", "/top", "qcow2"),
+                                              FieldsAre(Role::kBacking, "base", "base", "raw"),
+                                              FieldsAre(Role::kMirror, "copy", "copy", "raw")));
+  EXPECT_THAT(disks.at(0).list_handoff_disks(), ElementsAre("base"));
+  EXPECT_THAT(disks.at(1).images, IsEmpty());
+}
+
+TEST(DomainXmlTest, ABackingImageOutsideHandoffIsABlocker) {
+  const auto describe_chain = [](const auto&... parts) {
+    return describe_domain(make_xml(kRootDisk + make_overlay_disk(parts...))).value();
+  };
+  const std::string top = make_handoff_source("top");
+  const std::string file = "<source file='/base'/>";
+  const auto is_blocked = ElementsAre("disk vda has a backing image outside handoff: /base");
+  EXPECT_THAT(describe_chain(top, file).blockers, is_blocked);
+  EXPECT_THAT(describe_chain(top, file, "<readonly/>").blockers, is_blocked);
+  EXPECT_THAT(describe_chain(top, make_handoff_source("base")).blockers, IsEmpty());
+  const DomainDescription medium = describe_chain("<source file='/top'/>", file, "<readonly/>");
+  EXPECT_THAT(medium.blockers, IsEmpty());
+  EXPECT_THAT(medium.required_files, ElementsAre("/top", "/base"));
+}
+
+TEST(DomainXmlTest, ABootSetsTheErrorPolicyOfAnOverlayOnAHandoffDisk) {
+  const std::string definition =
+      make_xml(make_overlay_disk("<source file='/top'/>", make_handoff_source("root.0.x")));
+  const std::string xml = rewrite_domain_xml(definition, make_domain_config("/run"), {"/run/1"}, {}).value();
+  EXPECT_TRUE(describe_domain(xml).value().disks.at(0).stops_on_error);
+}
+
 TEST(DomainXmlTest, ListsOnlyInterfacesOnANamedLinuxBridge) {
   const std::string interfaces = R"(<interface type='user'/>
     <interface type='bridge'><source bridge='ovs0'/><virtualport type='openvswitch'/></interface>

@@ -54,6 +54,32 @@ Result<DomainDescription> describe_scope(const DomainHandle& domain, unsigned sc
   return describe_domain(xml);
 }
 
+// Returns null unless disk_name is an image of a device.
+const DomainDisk* find_user(const DomainDescription& description, const std::string& disk_name) {
+  const auto user = std::ranges::find_if(
+      description.disks, [&](const DomainDisk& device) { return device.find_image(disk_name) != nullptr; });
+  return user == description.disks.end() ? nullptr : &*user;
+}
+
+Result<> check_is_only_top_image(const DomainDescription& description, const std::string& disk_name) {
+  for (const DomainDisk& device : description.disks) {
+    const DiskImage* image = device.find_image(disk_name);
+    if (image != nullptr && image->role == DiskImage::Role::kBacking) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "disk {} is in use as a backing image of {}; merge the chain with 'virsh blockpull' or "
+          "'virsh blockcommit' first",
+          disk_name, device.target);
+    }
+    if (image != nullptr && image->role == DiskImage::Role::kMirror) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "disk {} is in use by a block copy of {}; end it with 'virsh blockjob' first",
+                        disk_name, device.target);
+    }
+  }
+  return {};
+}
+
 Result<> change_medium(const DomainHandle& domain, unsigned scope, const DomainDisk& drive,
                        const hypervisor::DiskAttachment* disk) {
   ASSIGN_OR_RETURN(const std::string xml, replace_medium(drive.xml, disk));
@@ -101,8 +127,9 @@ Result<DomainState> read_domain(Session& session, const wire::LibvirtDomain& pre
 
   DomainState state{.is_running = std::ranges::count(scopes, VIR_DOMAIN_AFFECT_LIVE) != 0,
                     .resize_blockers = current.resize_blockers};
-  std::ranges::copy_if(current.disks, std::back_inserter(state.handoff_disks),
-                       [&](const DomainDisk& disk) { return state.is_running && !disk.disk_name.empty(); });
+  std::ranges::copy_if(current.disks, std::back_inserter(state.handoff_disks), [&](const DomainDisk& disk) {
+    return state.is_running && !disk.list_handoff_disks().empty();
+  });
   state.spec.set_name(current.name);
   state.spec.set_vcpu_count(current.vcpu_count);
   state.spec.set_memory_bytes(current.memory_bytes);
@@ -119,10 +146,10 @@ Result<DomainState> read_domain(Session& session, const wire::LibvirtDomain& pre
   std::set<std::string> disk_names;
   for (const DomainDescription* description : {&current, &definition}) {
     blockers.insert(description->blockers.begin(), description->blockers.end());
-    std::ranges::transform(description->disks, std::inserter(disk_names, disk_names.end()),
-                           &DomainDisk::disk_name);
+    for (const DomainDisk& device : description->disks) {
+      std::ranges::copy(device.list_handoff_disks(), std::inserter(disk_names, disk_names.end()));
+    }
   }
-  disk_names.erase("");
   // libvirt may choose the path only at the boot.
   if (!current.nvram_path.empty() || !current.has_uefi) {
     record.set_nvram_path(current.nvram_path);
@@ -232,9 +259,11 @@ Result<> bind_definition(Session& session, const std::string& uuid,
   ASSIGN_OR_RETURN(const auto domain, session.find_domain(uuid));
   ASSIGN_OR_RETURN(const std::string xml, read_xml(domain, VIR_DOMAIN_XML_INACTIVE));
   ASSIGN_OR_RETURN(const auto definition, describe_domain(xml));
-  const auto is_bound = [&](const DomainDisk& disk) {
-    return disk.disk_name.empty() ||
-           disk.export_name == make_definition_disk(disk.disk_name, exports).export_name;
+  const auto is_bound = [&](const DomainDisk& device) {
+    return std::ranges::all_of(device.images, [&](const DiskImage& image) {
+      return image.disk_name.empty() ||
+             image.location == make_definition_disk(image.disk_name, exports).export_name;
+    });
   };
   if (std::ranges::all_of(definition.disks, is_bound) || virDomainIsPersistent(domain.get()) != 1) {
     return {};
@@ -292,9 +321,8 @@ Result<> plug_disk(Session& session, const std::string& uuid, const hypervisor::
     ASSIGN_OR_RETURN(const auto description, describe_scope(domain, scope));
     const std::vector<DomainDisk>& devices = description.disks;
     const auto drive = std::ranges::find(devices, target, &DomainDisk::target);
-    if (const auto user = std::ranges::find(devices, disk.disk_name, &DomainDisk::disk_name);
-        user != devices.end()) {
-      if (user != drive) {
+    if (const DomainDisk* user = find_user(description, disk.disk_name)) {
+      if (user->target != target) {
         return make_error(ErrorCode::kFailedPrecondition, "disk {} already has the target {}", disk.disk_name,
                           user->target);
       }
@@ -314,8 +342,14 @@ Result<> unplug_disk(Session& session, const std::string& uuid, const std::strin
   ASSIGN_OR_RETURN(const auto scopes, list_scopes(domain));
   for (const unsigned scope : scopes) {
     ASSIGN_OR_RETURN(const auto description, describe_scope(domain, scope));
+    RETURN_IF_ERROR(check_is_only_top_image(description, disk_name));
+  }
+  for (const unsigned scope : scopes) {
+    ASSIGN_OR_RETURN(const auto description, describe_scope(domain, scope));
+    // An overlay may have been added since.
+    RETURN_IF_ERROR(check_is_only_top_image(description, disk_name));
     for (const DomainDisk& disk : description.disks) {
-      if (disk.disk_name == disk_name) {
+      if (disk.find_image(disk_name) != nullptr) {
         RETURN_IF_ERROR(disk.is_removable ? change_medium(domain, scope, disk, nullptr)
                                           : check_libvirt_call(virDomainDetachDeviceFlags(
                                                                    domain.get(), disk.xml.c_str(), scope),
@@ -324,7 +358,7 @@ Result<> unplug_disk(Session& session, const std::string& uuid, const std::strin
     }
     const auto is_unplugged = [&]() -> Result<bool> {
       ASSIGN_OR_RETURN(const auto later, describe_scope(domain, scope));
-      return std::ranges::count(later.disks, disk_name, &DomainDisk::disk_name) == 0;
+      return find_user(later, disk_name) == nullptr;
     };
     RETURN_IF_ERROR(poll_until(is_unplugged, kUnplugTimeout, "the guest has not released the device"));
   }

@@ -10,7 +10,7 @@ namespace handoff::qemu {
 struct DomainState {
   wire::VmSpec spec;
   bool is_running = false;
-  // Of the running guest.
+  // The devices of the running guest whose top image or one of its backing images is a handoff disk.
   std::vector<DomainDisk> handoff_disks;
   // As in wire::InspectDomainResponse.
   std::map<std::string, std::string> resize_blockers;
@@ -55,6 +55,7 @@ Result<> set_marker(Session& session, const std::string& uuid, const std::string
 // Both change the running guest and the definition, as far as they are not yet in the requested state.
 Result<> plug_disk(Session& session, const std::string& uuid, const hypervisor::DiskAttachment& disk,
                    const std::string& target);
+// Fails without a change if the disk is an image of a device, but not its top image.
 Result<> unplug_disk(Session& session, const std::string& uuid, const std::string& disk_name);
 
 }  // namespace handoff::qemu

@@ -171,7 +171,8 @@ void DomainVm::refresh_disk_devices() {
   std::map<std::string, size_t> disk_indexes;
   for (const DomainDisk& device : handoff_disks_) {
     disk_indexes[device.device_id] =
-        std::ranges::find(disks, device.disk_name, &DiskAttachment::disk_name) - disks.begin();
+        std::ranges::find(disks, device.list_handoff_disks().front(), &DiskAttachment::disk_name) -
+        disks.begin();
   }
   set_disk_devices(std::move(disk_indexes));
 }

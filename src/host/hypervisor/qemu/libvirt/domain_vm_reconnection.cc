@@ -16,7 +16,7 @@ constexpr Duration kRefreshRetryInterval = 1s;
 
 void DomainVm::record_error_policies(const std::vector<DomainDisk>& disks) {
   const bool can_retry = std::ranges::all_of(
-      disks, [](const DomainDisk& disk) { return disk.disk_name.empty() || disk.stops_on_error; });
+      disks, [](const DomainDisk& disk) { return disk.list_handoff_disks().empty() || disk.stops_on_error; });
   if (std::exchange(can_retry_requests_, can_retry) != can_retry) {
     notify_state_observer();
   }
@@ -111,7 +111,11 @@ Task<> DomainVm::prepare_disk_activation() {
 
 // QEMU closes a qcow2 image permanently if a request fails while it reactivates that after an abort.
 bool DomainVm::can_interrupt_requests() const {
-  return std::ranges::none_of(handoff_disks_, &DomainDisk::is_qcow2);
+  return std::ranges::none_of(handoff_disks_, [](const DomainDisk& device) {
+    return std::ranges::any_of(device.images, [](const DiskImage& image) {
+      return image.serves_guest_from_handoff() && image.format == "qcow2";
+    });
+  });
 }
 
 // Without a reconnect delay, QEMU connects only because of a request, and fails that request.

@@ -33,6 +33,10 @@ constexpr std::array<std::pair<const char*, const char*>, 8> kLocalDevices{{
      "the CPU has features that cannot migrate"},
 }};
 
+// Within a <disk>. An empty drive may have a <source> with only an index or a startup policy.
+constexpr char kImageSources[] =
+    ".//source[not(parent::reservations)][* or @*[name()!='index' and name()!='startupPolicy']]";
+
 // Conditions on the <source> of a handoff disk under which block_resize fails, or resizes another image.
 constexpr std::array<std::pair<const char*, const char*>, 5> kFixedSizeSources{{
     {"ancestor::backingStore", "is the backing image of"},
@@ -101,7 +105,8 @@ void set_source(xml_node source, const DiskAttachment& disk) {
 }
 
 void set_default_error_policy(xml_node source) {
-  if (const xml_node driver = source.parent().child("driver"); driver.attribute("error_policy").empty()) {
+  const xml_node driver = source.select_node("ancestor::disk/driver").node();
+  if (driver.attribute("error_policy").empty()) {
     set_attributes(driver, {{"error_policy", "stop"}});
   }
 }
@@ -124,30 +129,55 @@ std::string format_attachment_id(const hypervisor::ExportBinding& binding) {
   return fmt::format("0x{:016x}", binding.attachment_id);
 }
 
+DiskImage describe_image(xml_node source) {
+  DiskImage image{.disk_name = get_disk_name(source),
+                  .location = get_text(source, "@file | @dev | @dir | @name | @volume"),
+                  .format = get_text(source, "../driver/@type | ../format/@type")};
+  if (!source.select_nodes("ancestor::mirror").empty()) {
+    image.role = DiskImage::Role::kMirror;
+  } else if (source.select_nodes("parent::disk").empty()) {
+    image.role = DiskImage::Role::kBacking;
+  }
+  return image;
+}
+
+// A read-only medium that is entirely outside handoff is no blocker, but one of required_files.
+std::optional<std::string> find_disk_blocker(xml_node node, const DomainDisk& disk) {
+  if (!node.child("mirror").empty()) {
+    return fmt::format("disk {} is being copied", disk.target);
+  }
+  const auto outside = std::ranges::find_if(disk.images, &std::string::empty, &DiskImage::disk_name);
+  const bool is_read_only = !node.child("readonly").empty();
+  if (outside == disk.images.end() || (is_read_only && disk.list_handoff_disks().empty())) {
+    return std::nullopt;
+  }
+  if (outside->role == DiskImage::Role::kBacking) {
+    return fmt::format("disk {} has a backing image outside handoff: {}", disk.target, outside->location);
+  }
+  return fmt::format("disk {} is {} and not a handoff disk: {}", disk.target,
+                     is_read_only ? "an overlay" : "writable", outside->location);
+}
+
 void describe_disk(xml_node node, DomainDescription& description) {
   const std::string write_policy = get_text(node, "driver/@error_policy");
   const std::string read_policy = get_text(node, "driver/@rerror_policy");
-  const DomainDisk& disk =
-      description.disks.emplace_back(get_text(node, "target/@dev"), get_disk_name(node.child("source")),
-                                     get_text(node, "@device") == "cdrom",
-                                     write_policy == "stop" && (read_policy.empty() || read_policy == "stop"),
-                                     get_text(node, "driver/@type") == "qcow2", format_xml(node),
-                                     get_text(node, "source/@name"), get_text(node, "alias/@name"));
-  for (const pugi::xpath_node& source : node.select_nodes(".//source")) {
-    const std::string disk_name = get_disk_name(source.node());
+  DomainDisk disk{.target = get_text(node, "target/@dev"),
+                  .is_removable = get_text(node, "@device") == "cdrom",
+                  .stops_on_error = write_policy == "stop" && (read_policy.empty() || read_policy == "stop"),
+                  .xml = format_xml(node),
+                  .device_id = get_text(node, "alias/@name")};
+  for (const pugi::xpath_node& source : node.select_nodes(kImageSources)) {
+    const DiskImage& image = disk.images.emplace_back(describe_image(source.node()));
     for (const auto& [condition, relation] : kFixedSizeSources) {
-      if (!disk_name.empty() && pugi::xpath_query(condition).evaluate_boolean(source)) {
-        description.resize_blockers.emplace(disk_name, fmt::format("it {} {}", relation, disk.target));
+      if (!image.disk_name.empty() && pugi::xpath_query(condition).evaluate_boolean(source)) {
+        description.resize_blockers.emplace(image.disk_name, fmt::format("it {} {}", relation, disk.target));
       }
     }
   }
-  if (!node.child("mirror").empty()) {
-    description.blockers.push_back(fmt::format("disk {} is being copied", disk.target));
-  } else if (disk.disk_name.empty() && node.child("readonly").empty() && !node.child("source").empty()) {
-    const std::string source = get_text(node, "source/@file | source/@dev | source/@name | source/@volume");
-    description.blockers.push_back(
-        fmt::format("disk {} is writable and not a handoff disk: {}", disk.target, source));
+  if (std::optional<std::string> blocker = find_disk_blocker(node, disk)) {
+    description.blockers.push_back(std::move(*blocker));
   }
+  description.disks.push_back(std::move(disk));
 }
 
 // The arguments of this driver follow the user's, and begin with -pidfile.
@@ -176,6 +206,21 @@ void add_process_settings(xml_node domain, const std::string& vm_name,
 
 }  // namespace
 
+const DiskImage* DomainDisk::find_image(const std::string& disk_name) const {
+  const auto image = std::ranges::find(images, disk_name, &DiskImage::disk_name);
+  return image == images.end() ? nullptr : &*image;
+}
+
+std::vector<std::string> DomainDisk::list_handoff_disks() const {
+  std::vector<std::string> disk_names;
+  for (const DiskImage& image : images) {
+    if (image.serves_guest_from_handoff()) {
+      disk_names.push_back(image.disk_name);
+    }
+  }
+  return disk_names;
+}
+
 Result<DomainDescription> describe_domain(const std::string& xml) {
   ASSIGN_OR_RETURN(const auto document, parse_xml(xml));
   const xml_node domain = document.document_element();
@@ -195,7 +240,7 @@ Result<DomainDescription> describe_domain(const std::string& xml) {
     describe_disk(disk, description);
   }
   for (const pugi::xpath_node& file :
-       domain.select_nodes("os/kernel | os/initrd | devices/disk[readonly]/source[@file or @dev]")) {
+       domain.select_nodes("os/kernel | os/initrd | devices/disk[readonly]//source[@file or @dev]")) {
     description.required_files.push_back(get_text(file.node(), "text() | @file | @dev"));
   }
   for (const pugi::xpath_node& interface :
@@ -210,8 +255,8 @@ Result<DomainDescription> describe_domain(const std::string& xml) {
     }
   }
   // Such a domain is not supervised, so a second copy could start.
-  if (description.blockers.empty() &&
-      std::ranges::all_of(description.disks, &std::string::empty, &DomainDisk::disk_name)) {
+  if (description.blockers.empty() && std::ranges::all_of(description.disks, &std::vector<std::string>::empty,
+                                                          &DomainDisk::list_handoff_disks)) {
     description.blockers.emplace_back("the domain has no handoff disk");
   }
   return description;
@@ -287,7 +332,7 @@ Result<bool> is_definition_bound(const std::string& xml, const hypervisor::Expor
     const auto& [source, disk] = entry;
     return get_text(source, "@name") == disk.export_name &&
            get_text(source, "host/@socket") == disk.socket_path &&
-           source.select_nodes("../driver[not(@error_policy)]").empty();
+           source.select_nodes("ancestor::disk/driver[not(@error_policy)]").empty();
   };
   return std::ranges::all_of(sources, is_bound) &&
          get_text(domain, "metadata/handoff:vm/@attachment") == format_attachment_id(binding) &&

@@ -19,19 +19,39 @@ inline constexpr char kDefinitionSocket[] = "/run/handoff/handoff.sock";
 // Of the metadata element that marks a running domain as a handoff VM.
 inline constexpr char kMarkerNamespace[] = "urn:handoff:domain:1";
 
+// One <source> element of a device.
+struct DiskImage {
+  // kBacking includes the external data file of a qcow2 image. kMirror is the destination of a block copy or
+  // of an active commit, or one of its backing images.
+  enum class Role { kTop, kBacking, kMirror };
+
+  Role role = Role::kTop;
+  // Empty unless the image is a handoff disk.
+  std::string disk_name;
+  // The path, or the name of the export or the volume.
+  std::string location;
+  std::string format;
+
+  // Whether the guest's requests can reach a handoff disk through this image.
+  bool serves_guest_from_handoff() const { return role != Role::kMirror && !disk_name.empty(); }
+};
+
 struct DomainDisk {
   std::string target;
-  // Empty unless the source is a handoff disk.
-  std::string disk_name;
+  // In the order of the XML, so the top image is the first. A drive without a medium has none.
+  std::vector<DiskImage> images;
   bool is_removable = false;
   // QEMU pauses the guest after any failed request, and can repeat it.
   bool stops_on_error = false;
-  bool is_qcow2 = false;
   // The <disk> element.
   std::string xml;
-  std::string export_name;
   // The ID of QEMU's device. Only a running domain has it.
   std::string device_id;
+
+  // Returns null unless disk_name is one of the images.
+  const DiskImage* find_image(const std::string& disk_name) const;
+  // Returns the handoff disks among the top image and its backing images.
+  std::vector<std::string> list_handoff_disks() const;
 };
 
 struct DomainDescription {
