@@ -4,27 +4,35 @@ namespace handoff::host {
 
 using namespace group_state;  // NOLINT(google-build-using-namespace)
 
-void GroupRecorder::update_record() const {
+void GroupRecorder::update_record() const { erase_unless_saved(refresh_record()); }
+
+Result<> GroupRecorder::refresh_record() const {
   // A stop detaches the VM, and the last record remains right until the group has been flushed.
   if (store_ == nullptr ||
       (life_cycle_.is_in<Closing>() && life_cycle_.get_end_request() == EndRequest::kSuspend)) {
-    return;
+    return {};
   }
-  save_record(make_record());
+  return save_record(make_record());
 }
 
 void GroupRecorder::save_final_record(const std::optional<SuspendedGroup>& record) {
-  save_record(record);
+  erase_unless_saved(save_record(record));
   store_ = nullptr;
 }
 
-void GroupRecorder::save_record(const std::optional<SuspendedGroup>& record) const {
+Result<> GroupRecorder::save_record(const std::optional<SuspendedGroup>& record) const {
   if (store_ == nullptr || !record) {
-    return erase_record();
+    erase_record();
+    return {};
   }
-  if (const Result<> saved = store_->save_record(group_id_, record->SerializeAsString()); !saved) {
+  return store_->refresh_record(group_id_, record->SerializeAsString());
+}
+
+void GroupRecorder::erase_unless_saved(const Result<>& saved) const {
+  if (!saved) {
     log_warning("the group would not survive a crash of the daemon: group_id={} error={}", group_id_,
                 saved.error().message);
+    erase_record();
   }
 }
 
@@ -37,10 +45,12 @@ void GroupRecorder::erase_record() const {
 std::optional<SuspendedGroup> GroupRecorder::make_record() const {
   SuspendedGroup record;
   const bool is_closing = life_cycle_.get_end_request() == EndRequest::kClose || life_cycle_.is_in<Closing>();
+  const TimePoint run_deadline = attachment_.get_run_lease().get_deadline()->get_time();
   if (const auto* reopening = life_cycle_.find_state<Reopening>()) {
     record = reopening->suspended;
     *record.mutable_definition()->mutable_layout() = attachment_.get_ownership().get_layout();
     record.set_is_closing(record.is_closing() || is_closing);
+    record.set_run_deadline_ns(run_deadline.time_since_epoch().count());
     return record;
   }
   *record.mutable_definition() = attachment_.get_definition();
@@ -60,8 +70,7 @@ std::optional<SuspendedGroup> GroupRecorder::make_record() const {
     record.set_detached_vm_state(vm->save_state());
     // An incoming copy has no deadline yet, and may get one before the next record.
     if (!is_resuming) {
-      record.set_run_deadline_ns(
-          attachment_.get_run_lease().get_deadline()->get_time().time_since_epoch().count());
+      record.set_run_deadline_ns(run_deadline.time_since_epoch().count());
     }
   }
   if (const migration::OutgoingMigration* outgoing = life_cycle_.get_outgoing()) {

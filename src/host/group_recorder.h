@@ -17,13 +17,16 @@ class GroupRecorder {
   // Saves the current record, or erases the previous one if the group cannot be reopened. Call it before a
   // change becomes visible to a guest or a peer, unless the previous record is still safe to use.
   void update_record() const;
+  // For a caller whose previous record is still safe to use, which a failure keeps.
+  Result<> refresh_record() const;
   void erase_record() const;
   // Of a graceful stop, which a crash may interrupt before its file is written. No later call changes it.
   void save_final_record(const std::optional<SuspendedGroup>& record);
 
  private:
   std::optional<SuspendedGroup> make_record() const;
-  void save_record(const std::optional<SuspendedGroup>& record) const;
+  Result<> save_record(const std::optional<SuspendedGroup>& record) const;
+  void erase_unless_saved(const Result<>& saved) const;
 
   RecordStore* store_;
   const GroupLifeCycle& life_cycle_;

@@ -117,17 +117,20 @@ void GroupTable::add_status(wire::HostStatus& status) {
   io_waits_.add_status(status);
 }
 
-Task<> GroupTable::update_records() {
+Task<Result<>> GroupTable::refresh_records() {
   constexpr size_t kGroupsPerTurn = 8;
   size_t count = 0;
+  Result<> result;
   for (auto entry = groups_.begin(); entry != groups_.end();) {
     const GroupId group_id = entry->first;
-    entry->second->update_record();
+    const Result<> saved = entry->second->refresh_record();
+    result = result ? saved : result;
     if (++count % kGroupsPerTurn == 0) {
       co_await sleep_for(100us);
     }
     entry = groups_.upper_bound(group_id);
   }
+  co_return result;
 }
 
 void GroupTable::resume_suspended_groups() {

@@ -37,8 +37,8 @@ class GroupTable {
   // Adds the groups, their migrations and their I/O waits to `status`.
   void add_status(wire::HostStatus& status);
 
-  // Saves what changes without an event, such as run deadlines and consoles.
-  Task<> update_records();
+  // Saves what changes without an event, such as run deadlines and consoles. It continues after a failure.
+  Task<Result<>> refresh_records();
   // See HostedGroup::resume_suspended.
   void resume_suspended_groups();
   // GroupSuspension describes the next four.

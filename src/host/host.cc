@@ -102,7 +102,7 @@ Task<Result<>> Host::start(CleanStop clean_stop) {
   co_await directory_.load_files();
   co_await catalog_witness_.load_witness();
   *identity_.mutable_stopped_incarnations() = clean_stop.stopped_incarnations();
-  save_host_record(/*is_stopping=*/false);
+  std::ignore = save_host_record(/*is_stopping=*/false);
   clean_stop.mutable_groups()->MergeFrom(clean_stop.incoming_groups());
   CO_RETURN_IF_ERROR(co_await shards_.start(
       [this, &clean_stop](size_t shard_index) { return create_shard(shard_index, clean_stop); }));
@@ -126,7 +126,9 @@ Task<Result<>> Host::start(CleanStop clean_stop) {
     reporter_.spawn([this]() -> Task<> {
       while (true) {
         co_await sleep_for(kRecordUpdateInterval);
-        co_await update_group_records();
+        if (const Result<> saved = co_await refresh_group_records(); !saved) {
+          log_warning("cannot refresh the groups' records: error={}", saved.error().message);
+        }
       }
     });
   }
@@ -179,16 +181,20 @@ Task<uint64_t> Host::wait_for_restart_leases(TimePoint deadline) {
   }
 }
 
-// The guests are served until nothing that another group, the file system or a controller does can delay the
-// exit.
-Task<> Host::prepare_suspension(CleanStopWriter* writer) {
-  const StopKind kind = writer != nullptr ? StopKind::kExit : StopKind::kReload;
+Task<> Host::flush_while_serving(StopKind kind) {
   const auto flush_groups = [kind](HostShard& shard) -> Task<Result<>> {
     co_await shard.groups.flush_while_serving(kind);
     co_return {};
   };
+  std::ignore = co_await run_all(shards_.call_all(*runtimes_[0], flush_groups));
+}
+
+// The guests are served until nothing that another group, the file system or a controller does can delay the
+// exit.
+Task<> Host::prepare_suspension(CleanStopWriter* writer) {
+  const StopKind kind = writer != nullptr ? StopKind::kExit : StopKind::kReload;
   for (Duration timeout = kInitialHoldTimeout;; timeout = std::min(2 * timeout, kMaxHoldTimeout)) {
-    std::ignore = co_await run_all(shards_.call_all(*runtimes_[0], flush_groups));
+    co_await flush_while_serving(kind);
     if (writer != nullptr) {
       co_await reserve_clean_stop(*writer);
     }
@@ -232,27 +238,36 @@ CleanStop Host::make_host_record(bool is_stopping) const {
 }
 
 // Without it, the next daemon checks no settings and reports a crash.
-void Host::save_host_record(bool is_stopping) const {
-  if (options_.record_store) {
-    std::ignore =
-        options_.record_store->save_record(kHostRecordKey, make_host_record(is_stopping).SerializeAsString());
+Result<> Host::save_host_record(bool is_stopping) const {
+  return options_.record_store ? options_.record_store->refresh_record(
+                                     kHostRecordKey, make_host_record(is_stopping).SerializeAsString())
+                               : Result<>();
+}
+
+Task<Result<>> Host::refresh_group_records() {
+  const auto refresh_records = [](HostShard& shard) { return shard.groups.refresh_records(); };
+  // run_all would cancel the other shards after a failure.
+  for (const Result<>& saved : co_await collect_results(shards_.call_all(*runtimes_[0], refresh_records))) {
+    CO_RETURN_IF_ERROR(saved);
   }
+  co_return {};
 }
 
-Task<> Host::update_group_records() {
-  const auto update_records = [](HostShard& shard) -> Task<Result<>> {
-    co_await shard.groups.update_records();
-    co_return {};
-  };
-  std::ignore = co_await run_all(shards_.call_all(*runtimes_[0], update_records));
-}
-
-Task<> Host::prepare_reload() {
+Task<Result<>> Host::prepare_reload() {
+  // A refusal at this point has cancelled no handoff.
+  CO_RETURN_IF_ERROR(co_await refresh_group_records());
   co_await collect_witnesses();
   co_await directory_.save_witnesses();
   co_await prepare_suspension(nullptr);
-  co_await update_group_records();
-  save_host_record(/*is_stopping=*/true);
+  Result<> saved = co_await refresh_group_records();
+  if (saved) {
+    saved = save_host_record(/*is_stopping=*/true);
+  }
+  if (!saved) {
+    identity_.set_is_restarting(false);
+    co_await flush_while_serving(StopKind::kReload);
+  }
+  co_return saved;
 }
 
 Task<Result<>> Host::suspend_groups() {

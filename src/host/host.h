@@ -25,8 +25,8 @@ class Host {
   // record cannot be written.
   Task<Result<>> suspend_groups();
   // Ends the handoffs, and completes the records from which the next daemon reopens the groups. It does not
-  // flush. The process must then exit at once, without destroying this object.
-  Task<> prepare_reload();
+  // flush. The process must then exit at once, without destroying this object. After a failure it serves on.
+  Task<Result<>> prepare_reload();
   // With real threads, this must precede destruction, also if start failed.
   Task<Result<>> stop_shards();
 
@@ -41,10 +41,12 @@ class Host {
   Task<uint64_t> sum_over_shards(uint64_t (GroupTable::*get_value)() const);
   // `writer` is null for a reload.
   Task<> prepare_suspension(CleanStopWriter* writer);
+  // Also revokes a preparation, except for its announcement.
+  Task<> flush_while_serving(StopKind kind);
   // Returns a CleanStop without groups.
   CleanStop make_host_record(bool is_stopping) const;
-  void save_host_record(bool is_stopping) const;
-  Task<> update_group_records();
+  Result<> save_host_record(bool is_stopping) const;
+  Task<Result<>> refresh_group_records();
   Task<> reserve_clean_stop(CleanStopWriter& writer);
   Task<uint64_t> wait_for_restart_leases(TimePoint deadline);
   // `timeout` applies to each controller.

@@ -79,6 +79,8 @@ void HostedGroup::open_suspended(SuspendedGroup suspended) {
 
 void HostedGroup::resume_suspended() {
   if (life_cycle_.is_in<Reopening>()) {
+    attachment_.get_run_lease().end_restart_lease();
+    update_record();
     main_task_.spawn(run_open(adopt_and_reacquire()));
   }
 }

@@ -64,6 +64,7 @@ class HostedGroup {
   Future<std::optional<SuspendedGroup>> request_suspend();
 
   void update_record() const { recorder_.update_record(); }
+  Result<> refresh_record() const { return recorder_.refresh_record(); }
   void record_controller_lease(const ControllerLease& lease);
   // Also permits convergence. It writes nothing back unless the group is idle or prepares a handoff.
   void start_early_writeback(std::shared_ptr<BandwidthLimiter> limiter);

@@ -164,6 +164,25 @@ void exit_if_successor_failed(const launcher::LauncherClient& launcher, const Re
   }
 }
 
+// The launcher's commands, on shard 0.
+struct PendingCommands {
+  bool has_stop = false;
+  bool has_reload = false;
+  Condition changed;
+
+  void add_command(launcher::Command command) {
+    (command == launcher::Command::kReload ? has_reload : has_stop) = true;
+    changed.notify_all();
+  }
+
+  Task<launcher::Command> wait_for_command() {
+    while (!has_stop && !has_reload) {
+      co_await changed.wait();
+    }
+    co_return has_stop ? launcher::Command::kStop : launcher::Command::kReload;
+  }
+};
+
 Task<Result<>> serve_until_shutdown(daemon::Context& context, const launcher::LauncherClient& launcher,
                                     Host& host, CleanStop clean_stop, Duration hang_timeout) {
   const Result<> started = co_await host.start(std::move(clean_stop));
@@ -176,19 +195,26 @@ Task<Result<>> serve_until_shutdown(daemon::Context& context, const launcher::La
                         launcher.get_crash_count());
     co_return metrics;
   });
-  const auto command = std::make_shared<Future<launcher::Command>>();
-  const std::jthread monitoring = launcher.start_monitoring(context.get_runtimes(), hang_timeout, command);
+  const auto commands = std::make_shared<PendingCommands>();
+  const std::jthread monitoring = launcher.start_monitoring(
+      context.get_runtimes(), hang_timeout, std::bind_front(&PendingCommands::add_command, commands));
   const auto wait_for_signal = [&]() -> Task<launcher::Command> {
     co_await context.wait_for_shutdown();
     co_return launcher::Command::kStop;
   };
-  if (co_await race_tasks(command->wait(), wait_for_signal()) == launcher::Command::kReload) {
+  while (co_await race_tasks(commands->wait_for_command(), wait_for_signal()) == launcher::Command::kReload) {
     log_info("reload requested by signal");
-    co_await host.prepare_reload();
-    flush_log();
-    std::_Exit(launcher::kReloadExitCode);
+    const Result<> prepared = co_await host.prepare_reload();
+    if (prepared) {
+      flush_log();
+      std::_Exit(launcher::kReloadExitCode);
+    }
+    log_error("refusing the reload: error={}", prepared.error().message);
+    commands->has_reload = false;
+    launcher.refuse_reload(prepared.error().message +
+                           "; free memory on this machine, and repeat the command");
   }
-  if (command->is_ready()) {
+  if (commands->has_stop) {
     log_info("shutdown requested by signal");
   }
   context.set_metrics_collector(nullptr);

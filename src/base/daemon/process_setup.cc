@@ -28,6 +28,8 @@ sigset_t get_shutdown_signals() {
 Result<> prepare_process() {
   umask(S_IRWXG | S_IRWXO);
   std::signal(SIGPIPE, SIG_IGN);
+  // A write beyond RLIMIT_FSIZE then fails like any other.
+  std::signal(SIGXFSZ, SIG_IGN);
   // Its default action would end a host without a flush, and kill its guests.
   std::signal(SIGHUP, SIG_IGN);
   const sigset_t signals = get_shutdown_signals();

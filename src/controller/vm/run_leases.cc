@@ -50,7 +50,7 @@ void RunLeases::record_report(const stored::Host& record, const wire::HostStatus
   if (!is_successor(record, status)) {
     lease.orphan_end_time = std::max(lease.orphan_end_time, lease.end_time);
   }
-  // A new process shortens the deadlines of the guests that it adopts: see RunLease::inherit_deadline.
+  // A new process shortens the deadlines of the guests that it adopts: see RunLease::end_restart_lease.
   const bool may_lack_restart = record.run_lease_bound() == stored::RUN_LEASE_BOUND_UNKNOWN;
   const bool has_restart_ended = record.incarnation() != status.incarnation() ||
                                  (is_first_report && may_lack_restart && !record.is_restarting());

@@ -12,8 +12,9 @@ bool RunLease::has_expired() const { return get_time() >= deadline_->get_time();
 
 // The first report ends the controller's long timeout for a restart, and with it the earlier process's lease.
 // The usual timeout that replaces it is longer than a storage lease.
-void RunLease::inherit_deadline(TimePoint deadline) {
-  extend_deadline(std::min(deadline, get_time() + (wire::kLeaseDuration - wire::kLeaseDriftMargin)));
+void RunLease::end_restart_lease() {
+  deadline_->set_time(
+      std::min(deadline_->get_time(), get_time() + (wire::kLeaseDuration - wire::kLeaseDriftMargin)));
 }
 
 void RunLease::record_storage_lease(TimePoint end_time) {
@@ -28,6 +29,10 @@ void RunLease::record_controller_lease(TimePoint end_time) {
   }
 }
 
-void RunLease::extend_deadline(TimePoint time) { deadline_->set_time(std::max(deadline_->get_time(), time)); }
+void RunLease::extend_deadline(TimePoint time) {
+  if (!deadline_->is_revoked()) {
+    deadline_->set_time(std::max(deadline_->get_time(), time));
+  }
+}
 
 }  // namespace handoff::attachment

@@ -17,8 +17,10 @@ class RunLease {
   void begin_incoming() { deadline_->set_time(kNoDeadline); }
   // Must precede the resumption of the incoming copy.
   void end_incoming() { deadline_->set_time(storage_lease_end_time_); }
-  // Continues the deadline of an earlier process of this host. Must precede the host's first report.
-  void inherit_deadline(TimePoint deadline);
+  // Continues the deadline of an earlier process of this host.
+  void inherit_deadline(TimePoint deadline) { extend_deadline(deadline); }
+  // Shortens the inherited deadline. The result must be enforced and recorded before the host's first report.
+  void end_restart_lease();
 
   void record_storage_lease(TimePoint end_time);
   void record_controller_lease(TimePoint end_time);

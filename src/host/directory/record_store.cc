@@ -81,6 +81,14 @@ Result<> RecordStore::load_slot(uint64_t index) {
 }
 
 Result<> RecordStore::save_record(uint64_t key, const std::string& contents) {
+  Result<> saved = refresh_record(key, contents);
+  if (!saved) {
+    erase_record(key);
+  }
+  return saved;
+}
+
+Result<> RecordStore::refresh_record(uint64_t key, const std::string& contents) {
   const std::lock_guard lock(mutex_);
   const auto [entry, is_new] = slots_.try_emplace(key);
   Slot& slot = entry->second;
@@ -101,7 +109,6 @@ Result<> RecordStore::save_record(uint64_t key, const std::string& contents) {
       std::cmp_not_equal(
           pwritev(descriptor_, parts.data(), parts.size(), get_copy_offset(slot.index, header.sequence)),
           sizeof(header) + contents.size())) {
-    free_slot(slots_.extract(entry).mapped());
     return make_error(ErrorCode::kNoSpace, "cannot write to the record store: key={} size={}", key,
                       contents.size());
   }

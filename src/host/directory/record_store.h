@@ -25,6 +25,8 @@ class RecordStore {
   std::map<uint64_t, std::string> take_initial_records() { return std::move(initial_records_); }
   // After a failure the key has no record.
   Result<> save_record(uint64_t key, const std::string& contents);
+  // After a failure the key has its previous record.
+  Result<> refresh_record(uint64_t key, const std::string& contents);
   void erase_record(uint64_t key);
 
  private:

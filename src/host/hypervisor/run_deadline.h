@@ -18,11 +18,18 @@ class RunDeadline {
       observer_();
     }
   }
+  // The deadline has passed for good: the host will not extend it again.
+  void revoke() {
+    is_revoked_ = true;
+    set_time(TimePoint::min());
+  }
+  bool is_revoked() const { return is_revoked_; }
   // `observer` is called after each change. It may be null.
   void set_observer(std::function<void()> observer) { observer_ = std::move(observer); }
 
  private:
   TimePoint time_ = TimePoint::min();
+  bool is_revoked_ = false;
   std::function<void()> observer_;
 };
 

@@ -326,8 +326,6 @@ Result<int> run_launcher(std::vector<std::string> arguments, const daemon::Commo
                    lock_for_daemons(options.data_directory));
   const auto memory = std::make_shared<Descriptor>(memfd_create(kMemoryName, MFD_CLOEXEC));
   RETURN_IF_ERROR(check_system_call(memory->get(), "create", kSharedStateName));
-  RETURN_IF_ERROR(
-      check_system_call(ftruncate(memory->get(), sizeof(SharedState)), "resize", kSharedStateName));
   ASSIGN_OR_RETURN(SharedState* const state, map_shared_state(*memory));
   state->format_version = SharedState::kFormatVersion;
   descriptors[kSharedStateName] = memory;
@@ -342,9 +340,14 @@ Result<> reload_daemon(pid_t pid) {
   ASSIGN_OR_RETURN(const SharedState* const state, open_shared_state(pid));
   const uint64_t initial_start_count = state->start_count;
   const uint64_t initial_crash_count = state->crash_count;
+  const uint64_t initial_refusal_count = state->refusal_count;
   RETURN_IF_ERROR(launcher.send_signal(SIGUSR2));
   const TimePoint deadline = read_time() + kReloadTimeout;
   while (state->start_count == initial_start_count || !state->is_serving) {
+    if (state->refusal_count != initial_refusal_count) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the daemon has refused the reload, and serves on: {}", state->refusal_cause.data());
+    }
     if (state->crash_count != initial_crash_count) {
       return make_error(ErrorCode::kInternal,
                         "the daemon has failed, and the launcher keeps restarting it; its log has the cause");

@@ -60,8 +60,14 @@ Result<> LauncherClient::check_lock(const std::string& data_directory) const {
   return {};
 }
 
+void LauncherClient::refuse_reload(std::string_view cause) const {
+  state_->refusal_cause.fill(0);
+  cause.copy(state_->refusal_cause.data(), state_->refusal_cause.size() - 1);
+  ++state_->refusal_count;
+}
+
 std::jthread LauncherClient::start_monitoring(std::vector<Runtime*> runtimes, Duration hang_timeout,
-                                              std::shared_ptr<Future<Command>> command) const {
+                                              std::function<void(Command)> handle_command) const {
   const auto send_heartbeat = [](Heartbeat& heartbeat) {
     heartbeat.thread_id = gettid();
     ++heartbeat.count;
@@ -83,7 +89,7 @@ std::jthread LauncherClient::start_monitoring(std::vector<Runtime*> runtimes, Du
       pollfd request{.fd = connection_->get(), .events = POLLIN};
       poll(&request, 1, kLauncherCheckInterval / 1ms);
       if (Command received{}; recv(connection_->get(), &received, sizeof(received), MSG_DONTWAIT) > 0) {
-        runtimes[0]->post([command, received] { command->set_value(received); });
+        runtimes[0]->post(std::bind_front(handle_command, received));
       }
       // SIGSTOP cannot be caught and forwarded, and must still freeze the host.
       if (is_process_stopped(*launcher_stat_)) {

@@ -1,10 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <thread>
 #include <vector>
 
 #include "base/io/runtime.h"
-#include "base/io/sync.h"
 #include "host/launcher/shared_state.h"
 
 namespace handoff::launcher {
@@ -27,9 +27,11 @@ class LauncherClient {
   TimePoint get_previous_exit_time() const { return TimePoint(Duration(state_->exit_time_ns)); }
 
   // Tells the launcher that the daemon serves. While the returned thread exists, it sends the heartbeats of
-  // `runtimes`, and sets `command` on shard 0.
+  // `runtimes`, and calls handle_command on shard 0.
   [[nodiscard]] std::jthread start_monitoring(std::vector<Runtime*> runtimes, Duration hang_timeout,
-                                              std::shared_ptr<Future<Command>> command) const;
+                                              std::function<void(Command)> handle_command) const;
+  // Makes `handoff-host reload` fail with `cause`.
+  void refuse_reload(std::string_view cause) const;
 
  private:
   uring::SharedDescriptor connection_;

@@ -11,6 +11,8 @@
 namespace handoff::launcher {
 
 Result<SharedState*> map_shared_state(const uring::Descriptor& memory) {
+  RETURN_IF_ERROR(uring::check_system_call(fallocate(memory.get(), 0, 0, sizeof(SharedState)), "resize",
+                                           kSharedStateName));
   void* address = mmap(nullptr, sizeof(SharedState), PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0);
   RETURN_IF_ERROR(uring::check_system_call(address == MAP_FAILED ? -1 : 0, "map", kSharedStateName));
   return static_cast<SharedState*>(address);

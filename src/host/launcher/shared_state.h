@@ -56,9 +56,15 @@ struct SharedState {
   std::atomic<int64_t> hang_timeout_ns;
   // By shard index.
   std::array<Heartbeat, 256> heartbeats;
+
+  // The daemon writes these, and nothing resets them.
+  // Of the reloads that a daemon has refused. It is incremented after refusal_cause has been written.
+  std::atomic<uint64_t> refusal_count;
+  // Null-terminated.
+  std::array<char, 256> refusal_cause;
 };
 
-// The mapping is never removed.
+// It extends the memory of an earlier version's launcher. The mapping is never removed.
 Result<SharedState*> map_shared_state(const uring::Descriptor& memory);
 
 // Returns "NUMBER:HEXADECIMAL_NAME" for each entry, separated by commas.

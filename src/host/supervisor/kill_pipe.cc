@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 
-#include <csignal>
-
 #include "base/uring/descriptor_store.h"
 #include "base/uring/system_call.h"
 
@@ -62,7 +60,7 @@ Result<> KillPipe::arm(pid_t pid, const std::string& label) {
     ends = {std::make_shared<uring::Descriptor>(numbers[0]), std::make_shared<uring::Descriptor>(numbers[1])};
   }
   const std::array<std::pair<int, int>, 3> settings{
-      {{F_SETOWN, pid}, {F_SETSIG, SIGKILL}, {F_SETFL, O_ASYNC}}};
+      {{F_SETOWN, pid}, {F_SETSIG, signal_number_}, {F_SETFL, O_ASYNC}}};
   for (const SharedDescriptor& end : ends) {
     for (const auto& [command, value] : settings) {
       RETURN_IF_ERROR(check_system_call(fcntl(end->get(), command, value), "configure", subject));

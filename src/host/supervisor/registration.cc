@@ -1,5 +1,6 @@
 #include "host/supervisor/registration.h"
 
+#include <fcntl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/timerfd.h>
@@ -46,6 +47,10 @@ bool DeadlineTimer::has_expired() const {
   syscall(SYS_timerfd_gettime, get_descriptor(), &value);
   return value.it_value.tv_sec == 0 && value.it_value.tv_nsec == 0;
 }
+
+void DeadlineTimer::set_supervisor_pid(pid_t pid) const { fcntl(get_descriptor(), F_SETOWN, pid); }
+
+pid_t DeadlineTimer::get_supervisor_pid() const { return fcntl(get_descriptor(), F_GETOWN); }
 
 Result<> send_registration(const uring::Descriptor& connection, const Registration& registration) {
   const Message message{.pid = registration.process.pid, .start_time = registration.process.start_time};

@@ -19,6 +19,9 @@ class DeadlineTimer {
 
   void set_deadline(TimePoint deadline) const;
   bool has_expired() const;
+  // The other holder of the timer can read this. It is 0 until then, and once that process has been reaped.
+  void set_supervisor_pid(pid_t pid) const;
+  pid_t get_supervisor_pid() const;
   // Readable while has_expired().
   int get_descriptor() const { return descriptor_->get(); }
 

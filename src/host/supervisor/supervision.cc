@@ -134,6 +134,7 @@ void Supervision::release_process() const {
 
 void Supervision::register_process(SharedDescriptor connection) {
   connection_ = std::move(connection);
+  registration_.timer.set_supervisor_pid(0);
   // This fails if the supervisor has just exited, which maintain_registration notices.
   if (!send_registration(*connection_, registration_)) {
     shutdown(connection_->get(), SHUT_RDWR);
@@ -148,6 +149,11 @@ Task<> Supervision::maintain_registration() {
     const auto process = uring::ProcessHandle::open(registration_.process);
     if (process ? process->has_exited() : process.error().code == ErrorCode::kNotFound) {
       co_return;
+    }
+    // A supervisor that is still exiting would stop the guest after the next one has continued it.
+    if (const auto supervisor = uring::ProcessHandle::open(registration_.timer.get_supervisor_pid());
+        supervisor && !supervisor->has_exited()) {
+      continue;
     }
     log_warning("the connection to {} was lost: pid={}", kProgramName, pid);
     if (Result<SharedDescriptor> connection = co_await connect_to_supervisor(options_)) {

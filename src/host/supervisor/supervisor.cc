@@ -32,8 +32,8 @@ struct Guest {
   DeadlineTimer timer;
   // Null once the daemon has closed it.
   SharedDescriptor connection;
-  // Armed while no daemon is connected, so that the guest never runs without either process.
-  KillPipe kill_pipe;
+  // The guest never runs without a supervisor, because a frozen daemon cannot start the next one.
+  KillPipe stop_pipe{SIGSTOP};
   // 0 before the first one.
   int last_signal = 0;
   bool is_released = false;
@@ -99,10 +99,13 @@ class Supervisor {
       return true;
     }
     if (const auto process = uring::ProcessHandle::open(registration->process)) {
+      registration->timer.set_supervisor_pid(getpid());
+      Guest guest{*process, registration->timer, connection};
+      std::ignore = guest.stop_pipe.arm(registration->process.pid);
       if (auto previous = guests_.extract(registration->process.pid)) {
-        std::ignore = previous.mapped().kill_pipe.disarm();
+        std::ignore = previous.mapped().stop_pipe.disarm();
       }
-      guests_.emplace(registration->process.pid, Guest{*process, registration->timer, connection});
+      guests_.emplace(registration->process.pid, std::move(guest));
     }
     return true;
   }
@@ -116,8 +119,10 @@ class Supervisor {
       char message = 0;
       guest.is_released = recv(guest.connection->get(), &message, 1, MSG_DONTWAIT) > 0;
       guest.connection.reset();
-      std::ignore = guest.is_released ? guest.process.send_signal(SIGCONT)
-                                      : guest.kill_pipe.arm(guest.process.get_identity().pid);
+      if (guest.is_released) {
+        std::ignore = guest.stop_pipe.disarm();
+        std::ignore = guest.process.send_signal(SIGCONT);
+      }
     }
   }
 

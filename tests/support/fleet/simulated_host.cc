@@ -48,7 +48,7 @@ Task<> SimulatedHost::run_process() {
   require_success(co_await host.start(std::move(clean_stop)));
 
   if (!co_await stop_requested_.wait()) {
-    co_await host.prepare_reload();
+    require_success(co_await host.prepare_reload());
     launcher_->crash_daemon();
     co_await sleep_until(kNoDeadline);
   }

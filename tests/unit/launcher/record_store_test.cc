@@ -66,6 +66,12 @@ TEST_F(RecordStoreTest, FailedSaveLeavesNoOutdatedRecord) {
   EXPECT_THAT(reopen_store(), ElementsAre());
 }
 
+TEST_F(RecordStoreTest, FailedRefreshLeavesThePreviousRecord) {
+  require_success(store->save_record(1, "previous"));
+  EXPECT_FALSE(store->refresh_record(1, std::string(kSecondCopyOffset, 'x')));
+  EXPECT_THAT(reopen_store(), ElementsAre(Pair(1, "previous")));
+}
+
 TEST_F(RecordStoreTest, RefusesALaterFormat) {
   require_success(store->save_record(1, "record"));
   const uint32_t format_version = 2;

@@ -103,22 +103,31 @@ TEST_F(SupervisorTest, NextDaemonReplacesTheDeadlineAfterTheRemovalOfTheSocket) 
   });
 }
 
-TEST_F(SupervisorTest, CrashKillsTheGuestsWithoutADaemonAndTheOthersGetANewSupervisor) {
+TEST_F(SupervisorTest, CrashStopsTheGuestsUntilADaemonRegistersThemWithANewSupervisor) {
   run_task([&]() -> Task<> {
     Guest attached;
     Guest detached;
     supervise_guest(attached, kNoDeadline);
     supervise_guest(detached, kNoDeadline);
     detached.supervision.reset();
-    co_await sleep_for(0s);
-    for (int count = 0; count < 2; ++count) {
-      EXPECT_TRUE(co_await synchronize_with_supervisor());
+    EXPECT_TRUE(co_await synchronize_with_supervisor());
+    const ProcessHandle supervisor = find_supervisor().value();
+    EXPECT_OK(supervisor.send_signal(SIGKILL));
+    // The event loop does not run meanwhile, as in a frozen daemon.
+    EXPECT_TRUE(supervisor.has_exited(1min));
+    const TimePoint deadline = TimePoint::clock::now() + 20s;
+    while (!attached.process.is_stopped() && TimePoint::clock::now() < deadline) {
+      attached.process.has_exited(1ms);
     }
-    EXPECT_OK(find_supervisor().value().send_signal(SIGKILL));
-    EXPECT_TRUE(co_await wait_until([&] { return detached.process.has_exited(); }));
+    EXPECT_TRUE(attached.process.is_stopped());
 
+    EXPECT_TRUE(co_await wait_until([&] { return !attached.process.is_stopped(); }));
+    EXPECT_TRUE(co_await wait_until([&] { return detached.process.is_stopped(); }));
     attached.deadline->set_time(get_time());
     EXPECT_TRUE(co_await wait_until([&] { return attached.process.is_stopped(); }));
+    supervise_guest(detached, kNoDeadline);
+    EXPECT_TRUE(co_await wait_until([&] { return !detached.process.is_stopped(); }));
+    EXPECT_FALSE(detached.process.has_exited());
   });
 }
 
