@@ -29,12 +29,18 @@ struct Server::Connection {
 
   Server& server;
   Channel channel;
+  const int peer_process_id = channel.stream->get_peer_process_id();
   TaskScope scope;
 };
 
-bool Server::Export::can_accept_connection() const {
+bool Server::Export::admits_process(int process_id) const {
+  return !is_exclusive || sessions.hypervisor_process_id.value_or(process_id) == process_id;
+}
+
+bool Server::Export::can_accept_connection(int process_id) const {
   const auto is_closed = [](const auto& connection) { return connection->channel.stream->is_peer_closed(); };
-  return accepts_connections && (!is_exclusive || std::ranges::all_of(connections, is_closed));
+  return accepts_connections && admits_process(process_id) &&
+         (!is_exclusive || std::ranges::all_of(connections, is_closed));
 }
 
 Server::Server(std::unique_ptr<Listener> listener, ServerOptions options)
@@ -96,6 +102,9 @@ void Server::set_hypervisor(const std::string& name, int process_id, std::shared
   if (const auto entry = exports_.find(name); entry != exports_.end()) {
     entry->second.sessions.hypervisor_process_id = process_id;
     entry->second.sessions.hypervisor_device = std::move(device);
+    // After a restart, another process may have connected before the hypervisor.
+    entry->second.connections.remove_if(
+        [&](const auto& connection) { return !entry->second.admits_process(connection->peer_process_id); });
   }
 }
 
@@ -129,14 +138,15 @@ Task<> Server::accept_connections() {
 
 Task<> Server::negotiate_connection(std::unique_ptr<Connection> connection) {
   Result<NegotiatedOptions> negotiated = co_await run_with_timeout(
-      run_server_handshake(connection->channel, get_catalog()), options_.handshake_timeout, "NBD handshake");
+      run_server_handshake(connection->channel, get_catalog(connection->peer_process_id)),
+      options_.handshake_timeout, "NBD handshake");
   if (!negotiated) {
     log_connection_error(negotiated.error());
     co_return;
   }
   // The export may have been removed or replaced while the last reply was sent.
   const auto entry = exports_.find(negotiated->export_name);
-  if (entry == exports_.end() || !entry->second.can_accept_connection() ||
+  if (entry == exports_.end() || !entry->second.can_accept_connection(connection->peer_process_id) ||
       entry->second.device->get_size() != negotiated->export_size) {
     co_return;
   }
@@ -156,10 +166,10 @@ Task<> Server::serve_connection(Export& target, ConnectionList::iterator connect
   target.connections.erase(connection);
 }
 
-ExportCatalog Server::get_catalog() const {
-  const auto find_size = [this](const std::string& name) {
+ExportCatalog Server::get_catalog(int peer_process_id) const {
+  const auto find_size = [this, peer_process_id](const std::string& name) {
     const auto entry = exports_.find(name);
-    return entry == exports_.end() || !entry->second.can_accept_connection()
+    return entry == exports_.end() || !entry->second.can_accept_connection(peer_process_id)
                ? std::nullopt
                : std::optional(entry->second.device->get_size());
   };

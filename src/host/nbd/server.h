@@ -51,7 +51,7 @@ class Server {
   ~Server();
 
   // Fails with kAlreadyExists, or with kInvalidArgument if `name` exceeds 4096 bytes. An exclusive export
-  // refuses a connection while it has one.
+  // refuses a connection while it has one, and after set_hypervisor that of any other process.
   Result<> add_export(std::string name, std::shared_ptr<BlockDevice> device, bool is_exclusive = false);
   // Closes the export's connections and cancels their requests. Has no effect if `name` is unknown.
   // Must not be called from inside an operation of the export's device.
@@ -62,6 +62,7 @@ class Server {
   void refuse_connections(const std::string& name);
   // From now on, the export serves the requests of the process `process_id` with `device`, which must have
   // the same contents as the export's. Each of its connections has its own max_in_flight_bytes.
+  // An exclusive export closes another process's connection, so the conditions of remove_export apply.
   // Has no effect if `name` is unknown.
   void set_hypervisor(const std::string& name, int process_id, std::shared_ptr<BlockDevice> device);
   // Cancels the hypervisor's unanswered requests of `kind`, and answers them with `error`. A cancelled write
@@ -84,13 +85,14 @@ class Server {
     bool accepts_connections = true;
     bool is_exclusive = false;
 
-    bool can_accept_connection() const;
+    bool admits_process(int process_id) const;
+    bool can_accept_connection(int process_id) const;
   };
 
   Task<> accept_connections();
   Task<> negotiate_connection(std::unique_ptr<Connection> connection);
   Task<> serve_connection(Export& target, ConnectionList::iterator connection, NegotiatedOptions negotiated);
-  ExportCatalog get_catalog() const;
+  ExportCatalog get_catalog(int peer_process_id) const;
 
   std::unique_ptr<Listener> listener_;
   ServerOptions options_;

@@ -94,5 +94,20 @@ TEST_F(HypervisorClientTest, HypervisorHasItsOwnLimitOfBytesInFlight) {
   EXPECT_EQ(hypervisor_device->in_flight_write_count, 1);
 }
 
+TEST_F(HypervisorClientTest, AnExclusiveExportAdmitsOnlyItsHypervisor) {
+  const auto connect = [&] {
+    return simulation.run(connect_to_uri(network, format_uri({"own", "/shared.sock"})));
+  };
+  EXPECT_OK(shared_server.add_export("own", device, /*is_exclusive=*/true));
+  // Process 3 connects before the hypervisor is known, and process 4 while the export has no connection.
+  other = connect().value();
+  const Future<Result<>> result = start_write(*other, kBlockSize);
+  shared_server.set_hypervisor("own", /*process_id=*/5, hypervisor_device);
+  EXPECT_EQ(device->in_flight_write_count, 0);
+  EXPECT_FALSE(simulation.run(result.wait()));
+  EXPECT_FALSE(connect());
+  EXPECT_OK(connect());
+}
+
 }  // namespace
 }  // namespace handoff::nbd
