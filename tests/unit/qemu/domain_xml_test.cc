@@ -102,9 +102,9 @@ TEST(DomainXmlTest, ListsEveryImageOfADevice) {
                         "<mirror><format type='raw'/>" + make_handoff_source("copy") + "</mirror>") +
       "<disk device='cdrom'><source index='3'/></disk>");
   const std::vector<DomainDisk> disks = describe_domain(xml).value().disks;
-  EXPECT_THAT(disks.at(0).images, ElementsAre(FieldsAre(Role::kTop, "", "/top", "qcow2"),
-                                              FieldsAre(Role::kBacking, "base", "base", "raw"),
-                                              FieldsAre(Role::kMirror, "copy", "copy", "raw")));
+  EXPECT_THAT(disks.at(0).images, ElementsAre(FieldsAre(Role::kTop, "", "/top", "qcow2", false),
+                                              FieldsAre(Role::kBacking, "base", "base", "raw", false),
+                                              FieldsAre(Role::kMirror, "copy", "copy", "raw", false)));
   EXPECT_THAT(disks.at(0).list_handoff_disks(), ElementsAre("base"));
   EXPECT_THAT(disks.at(1).images, IsEmpty());
 }

@@ -37,11 +37,22 @@ std::optional<uint64_t> compute_max_size(const Json& device, uint64_t export_siz
 
 }  // namespace
 
+std::string get_device_id(std::string_view qdev) {
+  constexpr std::string_view kParentPath = "/machine/peripheral/";
+  qdev.remove_prefix(qdev.starts_with(kParentPath) ? kParentPath.size() : 0);
+  return std::string(qdev.substr(0, qdev.find('/')));
+}
+
 Task<Result<std::optional<GuestDevice>>> find_guest_device(QmpClient& monitor,
                                                            hypervisor::DiskAttachment disk) {
   CO_ASSIGN_OR_RETURN(const Json devices, co_await monitor.execute_command("query-block"));
   for (const Json& device : get_array(devices)) {
-    if (!is_stored_on_export(get_string(device, "/inserted/file"), disk.export_name)) {
+    const std::string file = get_string(device, "/inserted/file");
+    if (get_string(device, "/inserted/drv") == "copy-before-write" &&
+        file.find(disk.export_name) != std::string::npos) {
+      co_return make_error(ErrorCode::kLimitExceeded, "a backup of disk {} is running", disk.disk_name);
+    }
+    if (!is_stored_on_export(file, disk.export_name)) {
       continue;
     }
     if (const std::optional<uint64_t> max_size = compute_max_size(device, disk.size)) {

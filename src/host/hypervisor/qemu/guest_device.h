@@ -15,7 +15,11 @@ struct GuestDevice {
   uint64_t max_size = 0;
 };
 
-// Returns nullopt unless the export of `disk` is the top image of a device that QEMU can resize.
+// Returns the ID, and so libvirt's alias, in the member "qdev" of a block device: an ID or a QOM path.
+std::string get_device_id(std::string_view qdev);
+
+// Returns nullopt unless the export of `disk` is the top image of a device that QEMU can resize. Fails while
+// a backup's filter is above that image.
 Task<Result<std::optional<GuestDevice>>> find_guest_device(QmpClient& monitor,
                                                            hypervisor::DiskAttachment disk);
 

@@ -103,6 +103,14 @@ void QemuVm::continue_after_adoption() {
   }
 }
 
+Task<bool> QemuVm::wait_for_adopted_disks() {
+  if (adoption_) {
+    const Future<bool> may_run = adoption_->may_run;
+    co_await may_run.wait();
+  }
+  co_return adoption_time_.has_value();
+}
+
 // The previous daemon may have ended at any step of a handoff.
 Task<> QemuVm::recover_run_state() {
   const bool has_migrated = !(co_await query_status("query-migrate")).value_or("").empty();

@@ -70,6 +70,10 @@ class QemuVm : public hypervisor::VirtualMachine {
   // See QueueProbe::set_disk_indexes.
   void set_disk_devices(std::map<std::string, size_t> disk_indexes);
   bool is_migrating_externally() const { return transfer_ && transfer_->is_external(); }
+  // Changes LibvirtDomain.live_xml, so that the destination keeps the modes of the write caches.
+  Task<Result<>> add_write_cache_modes(std::string& live_xml);
+  // Returns false unless initialize_adopted was called, and otherwise true once the disks are served.
+  Task<bool> wait_for_adopted_disks();
   // QEMU learns the size of an export only in a handshake, and connects again only for a request.
   virtual Task<Result<>> renegotiate_export(std::string export_name, GuestDevice device);
   virtual bool can_interrupt_requests() const { return true; }
@@ -99,6 +103,7 @@ class QemuVm : public hypervisor::VirtualMachine {
 
   // In qemu_vm_incoming.cc.
   Task<Result<>> check_loaded_guest(const GuestState& state);
+  Result<> check_initial_write_caches(const GuestState& state) const;
   Task<> restore_write_caches();
   Task<Result<>> resume_incoming();
 
@@ -180,6 +185,8 @@ class QemuVm : public hypervisor::VirtualMachine {
   bool has_write_through_exports_ = false;
   // The disks of an external migration whose write caches are still to be turned off.
   std::vector<std::string> pending_write_through_disks_;
+  // Of an incoming domain: the disks that QEMU has started with the write cache off.
+  std::vector<std::string> initial_write_through_disks_;
   Future<bool> shutdown_started_;
   // From a power-off until a reset.
   bool is_powered_off_ = false;

@@ -13,6 +13,9 @@ Task<Result<>> QemuVm::initialize_incoming() {
   needs_cont_ = true;
   CO_RETURN_IF_ERROR(co_await initialize_process());
   co_await response_probe_.find_network_devices();
+  if (config_.spec.qemu().has_domain()) {
+    CO_ASSIGN_OR_RETURN(initial_write_through_disks_, co_await list_write_through_disks(monitor_));
+  }
   if (config_.external_start) {
     CO_ASSIGN_OR_RETURN(const bool is_postcopy, co_await query_capability(monitor_, "postcopy-ram"));
     if (is_postcopy) {
@@ -54,7 +57,12 @@ Task<Result<>> QemuVm::load_state(std::string state) {
   }
   process_->raise_priority();
   load_guest_state(guest);
-  pending_write_through_disks_.assign(guest.write_through_disks().begin(), guest.write_through_disks().end());
+  if (config_.spec.qemu().has_domain()) {
+    CO_RETURN_IF_ERROR(check_initial_write_caches(guest));
+  } else {
+    pending_write_through_disks_.assign(guest.write_through_disks().begin(),
+                                        guest.write_through_disks().end());
+  }
   if (config_.external_start) {
     // libvirt resumes a guest that its client has paused only to complete the migration.
     is_paused_by_client_ = co_await config_.external_start->process_started.wait();
@@ -90,6 +98,21 @@ Task<Result<>> QemuVm::check_loaded_guest(const GuestState& state) {
     co_return co_await check_firmware_has_ended(monitor_, config_.spec.memory_bytes());
   }
   co_return {};
+}
+
+// Write-through exports would be no substitute: with the device's cache on, QEMU keeps the metadata of a
+// qcow2 image in memory, and a domain can get such an image at any time.
+Result<> QemuVm::check_initial_write_caches(const GuestState& state) const {
+  for (const std::string& node_name : state.write_through_disks()) {
+    if (std::ranges::count(initial_write_through_disks_, node_name) == 0) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the write cache of {} is off, which the source did not report at the start of the "
+                        "migration; repeat the "
+                        "migration, after an upgrade of the source's handoff-host if that is older",
+                        get_device_id(node_name));
+    }
+  }
+  return {};
 }
 
 Task<> QemuVm::restore_write_caches() {

@@ -78,7 +78,6 @@ Task<Result<>> QemuVm::resume_external_incoming() {
   CO_RETURN_IF_ERROR(co_await query_status("query-status"));
   if (is_paused_by_client_) {
     co_await gate_->remove_query_drives(monitor_);
-    co_await restore_write_caches();
     // restore_pause follows.
     co_return co_await run_command("cont", Json::object(), kNoCommandTimeout);
   }

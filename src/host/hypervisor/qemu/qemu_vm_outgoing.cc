@@ -52,6 +52,14 @@ Task<Result<>> QemuVm::prepare_handoff(wire::VmSpec& /*spec*/) {
   co_return {};
 }
 
+// A guest that version 0.3.0 has given write-through exports has lost the mode of unknown disks.
+Task<Result<>> QemuVm::add_write_cache_modes(std::string& live_xml) {
+  CO_ASSIGN_OR_RETURN(const auto devices,
+                      co_await list_write_through_devices(monitor_, has_write_through_exports_));
+  CO_ASSIGN_OR_RETURN(live_xml, set_write_through_devices(live_xml, devices));
+  co_return {};
+}
+
 uint32_t QemuVm::get_memory_channel_count() const { return memory_listener_ ? get_max_channel_count() : 1; }
 
 uint32_t QemuVm::get_max_channel_count() const {
@@ -157,7 +165,9 @@ Task<Result<std::string>> QemuVm::copy_memory_and_state(Future<TimePoint> stop_t
     co_await stop_time.wait();
     process_->raise_priority();
     co_await transfer_->wait_for_final_pass();
-    write_through_disks.set_value(co_await list_write_through_disks(monitor_));
+    const auto list_disks =
+        config_.spec.qemu().has_domain() ? list_configured_write_through_disks : list_write_through_disks;
+    write_through_disks.set_value(co_await list_disks(monitor_));
   });
   scope.spawn([&]() -> Task<> {
     co_await transfer_->wait_for_final_pass();

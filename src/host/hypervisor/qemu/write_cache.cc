@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "host/hypervisor/qemu/guest_device.h"
+
 namespace handoff::qemu {
 namespace {
 
@@ -78,6 +80,33 @@ Task<Result<>> write_io_regions(QmpClient& monitor, std::vector<std::string> nod
   co_return {};
 }
 
+// QEMU marks the command as unstable, so a response that is not understood counts as a configured mode.
+Task<bool> is_mode_derived_from_features(QmpClient& monitor, const Disk& disk) {
+  if (disk.device_path.empty()) {
+    co_return false;
+  }
+  const Json arguments{{"path", disk.device_path + "/virtio-backend"}};
+  const Json status = (co_await monitor.execute_command("x-query-virtio-status", arguments)).value_or(Json());
+  const auto has_mode_feature = [&](const std::string& path) {
+    return std::ranges::any_of(get_array(status, path), [](const Json& feature) {
+      return get_string(feature, "").starts_with("VIRTIO_BLK_F_CONFIG_WCE");
+    });
+  };
+  co_return has_mode_feature("/host-features/dev-features") &&
+      !has_mode_feature("/guest-features/dev-features");
+}
+
+Task<Result<std::vector<Disk>>> list_configured_disks(QmpClient& monitor, bool includes_all) {
+  CO_ASSIGN_OR_RETURN(const std::vector<Disk> disks, co_await list_disks(monitor));
+  std::vector<Disk> selected_disks;
+  for (const Disk& disk : disks) {
+    if (includes_all || (disk.is_write_through && !co_await is_mode_derived_from_features(monitor, disk))) {
+      selected_disks.push_back(disk);
+    }
+  }
+  co_return selected_disks;
+}
+
 }  // namespace
 
 Task<Result<std::vector<std::string>>> list_write_through_disks(QmpClient& monitor) {
@@ -89,6 +118,28 @@ Task<Result<std::vector<std::string>>> list_write_through_disks(QmpClient& monit
     }
   }
   co_return node_names;
+}
+
+Task<Result<std::vector<std::string>>> list_configured_write_through_disks(QmpClient& monitor) {
+  CO_ASSIGN_OR_RETURN(const auto disks, co_await list_configured_disks(monitor, /*includes_all=*/false));
+  std::vector<std::string> node_names;
+  std::ranges::transform(disks, std::back_inserter(node_names), &Disk::node_name);
+  co_return node_names;
+}
+
+Task<Result<std::vector<WriteThroughDevice>>> list_write_through_devices(QmpClient& monitor,
+                                                                         bool includes_all) {
+  CO_ASSIGN_OR_RETURN(const auto disks, co_await list_configured_disks(monitor, includes_all));
+  std::vector<WriteThroughDevice> devices;
+  for (const Disk& disk : disks) {
+    WriteThroughDevice& device = devices.emplace_back(get_device_id(disk.node_name));
+    if (!disk.device_path.empty()) {
+      const Json property{{"path", disk.device_path}, {"property", "x-enable-wce-if-config-wce"}};
+      const Result<Json> is_offered = co_await monitor.execute_command("qom-get", property);
+      device.needs_flush_feature = is_offered && *is_offered == false;
+    }
+  }
+  co_return devices;
 }
 
 Task<Result<>> disable_write_caches(QmpClient& monitor, std::vector<std::string> node_names) {

@@ -150,6 +150,14 @@ Result<DomainState> read_domain(Session& session, const wire::LibvirtDomain& pre
       std::ranges::copy(device.list_handoff_disks(), std::inserter(disk_names, disk_names.end()));
     }
   }
+  // Only QEMU knows a hidden image, so a stopped domain keeps what its last run has shown.
+  for (const DomainDisk& device : current.disks) {
+    const std::string blocker = format_backing_blocker(device.target);
+    const auto is_same = [&](const std::string& other) { return other.starts_with(blocker); };
+    if (device.may_have_hidden_image && std::ranges::any_of(previous.blockers(), is_same)) {
+      blockers.insert(blocker);
+    }
+  }
   // libvirt may choose the path only at the boot.
   if (!current.nvram_path.empty() || !current.has_uefi) {
     record.set_nvram_path(current.nvram_path);
@@ -206,6 +214,11 @@ Result<std::string> read_migratable_xml(Session& session, const std::string& uui
   ASSIGN_OR_RETURN(const std::string live_xml, read_xml(domain, 0));
   // The migratable XML has the CPU that was requested, not the one that the guest got.
   return copy_element("cpu", live_xml, migratable_xml);
+}
+
+Result<DomainDescription> describe_running_domain(Session& session, const std::string& uuid) {
+  ASSIGN_OR_RETURN(const auto domain, session.find_domain(uuid));
+  return describe_scope(domain, VIR_DOMAIN_AFFECT_LIVE);
 }
 
 // libvirt's API has no PIDs, but QEMU reports the IDs of its threads.

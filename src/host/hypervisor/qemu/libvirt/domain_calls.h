@@ -30,6 +30,7 @@ void update_digest(wire::VmSpec& spec);
 Result<> check_no_saved_state(Session& session, const std::string& uuid);
 // Returns LibvirtDomain.live_xml.
 Result<std::string> read_migratable_xml(Session& session, const std::string& uuid);
+Result<DomainDescription> describe_running_domain(Session& session, const std::string& uuid);
 // Returns nullopt unless the domain exists and is active.
 Result<std::optional<pid_t>> find_qemu_pid(Session& session, const std::string& uuid);
 // Waits until libvirt has noticed the end of the domain's process. Returns whether a client of libvirt or the

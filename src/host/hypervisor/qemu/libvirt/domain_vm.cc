@@ -68,12 +68,7 @@ Task<Result<>> DomainVm::initialize_destination() {
 
 void DomainVm::start_tracking(bool is_paused_for_restart) {
   is_paused_for_reconnection_ = is_paused_for_restart;
-  if (is_paused_for_reconnection_) {
-    tracking_.spawn([this]() -> Task<> { std::ignore = co_await reconnect_and_continue(); });
-  } else {
-    // If another client has paused the guest, prepare_detach did not.
-    tracking_.spawn(reconnect_unless_running());
-  }
+  tracking_.spawn(restore_connections());
   tracking_.spawn([this]() -> Task<> {
     for (std::string logged_error; !exit_.is_ready(); co_await sleep_for(kRefreshInterval)) {
       const Result<> result = co_await refresh_state();
@@ -99,6 +94,7 @@ Task<Result<>> DomainVm::refresh_state() {
     ended_change_count = is_changing ? ended_change_count : change_count;
   }
   CO_ASSIGN_OR_RETURN(DomainState state, co_await call_libvirt(*client_, read_domain, previous));
+  CO_RETURN_IF_ERROR(co_await hidden_images_.update_blockers(get_monitor(), state));
   observed_change_count_ = std::max(observed_change_count_, ended_change_count);
   get_config().set_pinned(!state.spec.qemu().domain().blockers().empty() ||
                           observed_change_count_ != started_change_count_);
@@ -195,13 +191,14 @@ Task<Result<>> DomainVm::prepare_handoff(wire::VmSpec& spec) {
                          fmt::to_string(fmt::join(domain.blockers(), "; ")));
   }
   CO_RETURN_IF_ERROR(co_await check_no_block_job());
+  CO_RETURN_IF_ERROR(co_await reconnect_idle_disks());
   CO_RETURN_IF_ERROR(co_await QemuVm::prepare_handoff(spec));
   CO_ASSIGN_OR_RETURN(*domain.mutable_live_xml(),
                       co_await call_libvirt(*client_, read_migratable_xml, uuid_));
   CO_ASSIGN_OR_RETURN(const std::string hardware_xml, omit_guest_state(domain.live_xml()));
   sent_definition_ = domain.xml() + hardware_xml;
   has_changed_during_handoff_ = false;
-  co_return {};
+  co_return co_await add_write_cache_modes(*domain.mutable_live_xml());
 }
 
 Task<Result<>> DomainVm::check_no_block_job() {

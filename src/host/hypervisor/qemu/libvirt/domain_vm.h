@@ -2,6 +2,7 @@
 
 #include "base/io/combinators.h"
 #include "host/hypervisor/qemu/libvirt/domain_calls.h"
+#include "host/hypervisor/qemu/libvirt/hidden_image_check.h"
 #include "host/hypervisor/qemu/options.h"
 #include "host/hypervisor/qemu/qemu_user.h"
 #include "host/hypervisor/qemu/qemu_vm.h"
@@ -88,7 +89,10 @@ class DomainVm final : public QemuVm {
   Task<> watch_exit();
   Task<Result<>> check_no_block_job();
   Task<Result<>> pause_for_reconnection(Duration timeout);
+  Task<> restore_connections();
   Task<Result<>> reconnect_disks();
+  Task<Result<>> reconnect_idle_disks();
+  Task<Result<>> reconnect_exports(std::function<bool(const std::string&)> is_selected);
   Task<> reconnect_unless_running();
   Task<Result<>> reconnect_and_continue();
   Task<> prepare_disk_activation() override;
@@ -101,6 +105,7 @@ class DomainVm final : public QemuVm {
   const std::string uuid_;
   std::unique_ptr<Client> client_;
   std::vector<DomainDisk> handoff_disks_;
+  HiddenImageCheck hidden_images_;
   // LibvirtDomain.xml, and live_xml without the guest's state, at the start of the outgoing handoff.
   std::optional<std::string> sent_definition_;
   std::map<std::string, std::string> sent_nodes_;

@@ -1,6 +1,9 @@
 // The part of DomainVm that keeps a guest from seeing that its exports close their connections.
 
+#include <set>
+
 #include "base/common/log.h"
+#include "base/io/backoff.h"
 #include "host/hypervisor/qemu/libvirt/domain_vm.h"
 
 namespace handoff::qemu {
@@ -8,7 +11,8 @@ namespace {
 
 using hypervisor::DiskAttachment;
 
-constexpr Duration kReconnectInterval = 2ms;
+constexpr Duration kMinReconnectInterval = 2ms;
+constexpr Duration kMaxReconnectInterval = 100ms;
 constexpr Duration kPauseTimeout = 10s;
 constexpr Duration kRefreshRetryInterval = 1s;
 
@@ -82,6 +86,18 @@ Task<Result<>> DomainVm::reconnect_and_continue() {
   co_return reconnection;
 }
 
+Task<> DomainVm::restore_connections() {
+  if (is_paused_for_reconnection_) {
+    std::ignore = co_await reconnect_and_continue();
+    co_return;
+  }
+  // If another client has paused the guest, prepare_detach did not.
+  co_await reconnect_unless_running();
+  while (!has_guest_exited_ && !co_await reconnect_idle_disks()) {
+    co_await sleep_for(kRefreshRetryInterval);
+  }
+}
+
 Task<> DomainVm::reconnect_unless_running() {
   const Result<Json> status =
       co_await get_monitor().execute_command("query-status", Json::object(), kNoCommandTimeout);
@@ -118,25 +134,65 @@ bool DomainVm::can_interrupt_requests() const {
   });
 }
 
-// Without a reconnect delay, QEMU connects only because of a request, and fails that request.
 Task<Result<>> DomainVm::reconnect_disks() {
-  // The guest stays stopped until these reads have completed, and the requests of a stop that has timed out.
-  const auto limit_suspension = get_config().suspend_rate_limits();
-  const Json flat{{"flat", true}};
-  CO_ASSIGN_OR_RETURN(const Json nodes, co_await get_monitor().execute_command("query-named-block-nodes",
-                                                                               flat, kNoCommandTimeout));
-  for (const DiskAttachment& disk : std::vector(get_config().disks)) {
-    for (const Json& node : get_array(nodes)) {
-      const bool is_match = get_string(node, "/drv") == "nbd" &&
-                            get_string(node, "/file").starts_with("nbd+unix:///" + disk.export_name);
-      const Json read{
-          {"command-line", fmt::format(R"(qemu-io {} "read -q 0 512")", get_string(node, "/node-name"))}};
-      // Only a request after the handshake makes QEMU adopt the connection and the export's size.
-      while (is_match && !get_config().has_used_connection(disk.export_name)) {
-        co_await sleep_for(kReconnectInterval);
-        CO_RETURN_IF_ERROR(
-            co_await get_monitor().execute_command("human-monitor-command", read, kNoCommandTimeout));
+  return reconnect_exports([](const std::string& /*export_name*/) { return true; });
+}
+
+// With a reconnect delay, an idle disk connects at its next request without an error. A read of this function
+// could then block QEMU's main loop until its next attempt to connect.
+Task<Result<>> DomainVm::reconnect_idle_disks() {
+  if (!co_await wait_for_adopted_disks() || !is_supervised_) {
+    co_return {};
+  }
+  CO_ASSIGN_OR_RETURN(const auto description,
+                      co_await call_libvirt(*client_, describe_running_domain, uuid_));
+  std::set<std::string> export_names;
+  for (const DomainDisk& device : description.disks) {
+    for (const DiskImage& image : device.images) {
+      if (!image.disk_name.empty() && !image.has_reconnect_delay) {
+        export_names.insert(image.location);
       }
+    }
+  }
+  co_return co_await reconnect_exports([&](const std::string& name) { return export_names.contains(name); });
+}
+
+// Without a reconnect delay, QEMU connects only because of a request, and fails that request. Only a request
+// after the handshake makes it adopt the connection and the export's size.
+Task<Result<>> DomainVm::reconnect_exports(std::function<bool(const std::string&)> is_selected) {
+  // A stopped guest stays so until these reads have completed, and the requests of a stop that has timed out.
+  const auto limit_suspension = get_config().suspend_rate_limits();
+  const auto needs_request = [&](const DiskAttachment& disk) {
+    return is_selected(disk.export_name) && !get_config().has_used_connection(disk.export_name);
+  };
+  const Json flat{{"flat", true}};
+  // A disk or its node can be removed at any time, so each round lists both again.
+  for (Backoff backoff(kMinReconnectInterval, kMaxReconnectInterval);
+       std::ranges::any_of(get_config().disks, needs_request); co_await backoff.wait_for_retry()) {
+    const Result<Json> nodes =
+        co_await get_monitor().execute_command("query-named-block-nodes", flat, kNoCommandTimeout);
+    // The query reads the bitmap directory of each qcow2 image, and fails like any other request.
+    if (!nodes && nodes.error().code == ErrorCode::kFailedPrecondition) {
+      continue;
+    }
+    CO_RETURN_IF_ERROR(nodes);
+    std::vector<std::string> node_names;
+    for (const Json& node : get_array(*nodes)) {
+      const auto is_pending = [&](const DiskAttachment& disk) {
+        return get_string(node, "/file").starts_with("nbd+unix:///" + disk.export_name) &&
+               needs_request(disk);
+      };
+      if (get_string(node, "/drv") == "nbd" && std::ranges::any_of(get_config().disks, is_pending)) {
+        node_names.push_back(get_string(node, "/node-name"));
+      }
+    }
+    if (node_names.empty()) {
+      break;
+    }
+    for (const std::string& node_name : node_names) {
+      const Json read{{"command-line", fmt::format(R"(qemu-io {} "read -q 0 512")", node_name)}};
+      CO_RETURN_IF_ERROR(
+          co_await get_monitor().execute_command("human-monitor-command", read, kNoCommandTimeout));
     }
   }
   co_return {};

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <pugixml.hpp>
 #include <regex>
+#include <set>
 #include <sstream>
 
 #include "base/common/names.h"
@@ -36,6 +37,11 @@ constexpr std::array<std::pair<const char*, const char*>, 8> kLocalDevices{{
 // Within a <disk>. An empty drive may have a <source> with only an index or a startup policy.
 constexpr char kImageSources[] =
     ".//source[not(parent::reservations)][* or @*[name()!='index' and name()!='startupPolicy']]";
+
+// Within a <domain>: what set_write_through_devices adds.
+constexpr char kWriteCacheProperties[] =
+    "qemu:override/qemu:device/qemu:frontend/qemu:property"
+    "[(@name='write-cache' and @value='off') or @name='x-enable-wce-if-config-wce']";
 
 // Conditions on the <source> of a handoff disk under which block_resize fails, or resizes another image.
 constexpr std::array<std::pair<const char*, const char*>, 5> kFixedSizeSources{{
@@ -132,7 +138,8 @@ std::string format_attachment_id(const hypervisor::ExportBinding& binding) {
 DiskImage describe_image(xml_node source) {
   DiskImage image{.disk_name = get_disk_name(source),
                   .location = get_text(source, "@file | @dev | @dir | @name | @volume"),
-                  .format = get_text(source, "../driver/@type | ../format/@type")};
+                  .format = get_text(source, "../driver/@type | ../format/@type"),
+                  .has_reconnect_delay = source.child("reconnect").attribute("delay").as_ullong() > 0};
   if (!source.select_nodes("ancestor::mirror").empty()) {
     image.role = DiskImage::Role::kMirror;
   } else if (source.select_nodes("parent::disk").empty()) {
@@ -152,7 +159,7 @@ std::optional<std::string> find_disk_blocker(xml_node node, const DomainDisk& di
     return std::nullopt;
   }
   if (outside->role == DiskImage::Role::kBacking) {
-    return fmt::format("disk {} has a backing image outside handoff: {}", disk.target, outside->location);
+    return format_backing_blocker(disk.target) + ": " + outside->location;
   }
   return fmt::format("disk {} is {} and not a handoff disk: {}", disk.target,
                      is_read_only ? "an overlay" : "writable", outside->location);
@@ -168,6 +175,8 @@ void describe_disk(xml_node node, DomainDescription& description) {
                   .device_id = get_text(node, "alias/@name")};
   for (const pugi::xpath_node& source : node.select_nodes(kImageSources)) {
     const DiskImage& image = disk.images.emplace_back(describe_image(source.node()));
+    disk.may_have_hidden_image |= image.serves_guest_from_handoff() && image.format != "raw" &&
+                                  source.parent().child("backingStore").empty();
     for (const auto& [condition, relation] : kFixedSizeSources) {
       if (!image.disk_name.empty() && pugi::xpath_query(condition).evaluate_boolean(source)) {
         description.resize_blockers.emplace(image.disk_name, fmt::format("it {} {}", relation, disk.target));
@@ -180,12 +189,39 @@ void describe_disk(xml_node node, DomainDescription& description) {
   description.disks.push_back(std::move(disk));
 }
 
+// Returns the element whose children override properties of QEMU's device `alias`.
+xml_node ensure_device_override(xml_node domain, const char* alias) {
+  xml_node overrides = ensure_child(domain, "qemu:override");
+  xml_node device = overrides.find_child_by_attribute("qemu:device", "alias", alias);
+  if (device.empty()) {
+    device = overrides.append_child("qemu:device");
+    set_attributes(device, {{"alias", alias}});
+  }
+  return ensure_child(device, "qemu:frontend");
+}
+
+void remove_write_cache_properties(xml_node domain) {
+  remove_nodes(domain, kWriteCacheProperties);
+  remove_nodes(domain, "qemu:override/qemu:device[not(*/*)]");
+  remove_nodes(domain, "qemu:override[not(*)]");
+}
+
+Result<> copy_write_cache_properties(const std::string& live_xml, xml_node domain) {
+  ASSIGN_OR_RETURN(const auto source, parse_xml(live_xml));
+  for (const pugi::xpath_node& property : source.document_element().select_nodes(kWriteCacheProperties)) {
+    ensure_device_override(domain, property.parent().parent().attribute("alias").value())
+        .append_copy(property.node());
+  }
+  return {};
+}
+
 // The arguments of this driver follow the user's, and begin with -pidfile.
 void remove_process_settings(xml_node domain) {
   remove_nodes(domain,
                "qemu:commandline/qemu:arg[@value='-pidfile' or preceding-sibling::*/@value='-pidfile']");
   remove_nodes(domain, "qemu:commandline/qemu:env[@name='HANDOFF_LOCAL_CLUSTER'] | metadata/handoff:vm");
   remove_nodes(domain, "qemu:commandline[not(*)] | metadata[not(*)]");
+  remove_write_cache_properties(domain);
 }
 
 void add_process_settings(xml_node domain, const std::string& vm_name,
@@ -205,6 +241,10 @@ void add_process_settings(xml_node domain, const std::string& vm_name,
 }
 
 }  // namespace
+
+std::string format_backing_blocker(const std::string& target) {
+  return fmt::format("disk {} has a backing image outside handoff", target);
+}
 
 const DiskImage* DomainDisk::find_image(const std::string& disk_name) const {
   const auto image = std::ranges::find(images, disk_name, &DiskImage::disk_name);
@@ -295,6 +335,9 @@ Result<std::string> rewrite_domain_xml(const std::string& xml, const hypervisor:
   arguments.insert(arguments.end(), extra_arguments.begin(), extra_arguments.end());
   remove_process_settings(document.document_element());
   add_process_settings(document.document_element(), config.spec.name(), arguments);
+  if (const std::string& live_xml = config.spec.qemu().domain().live_xml(); !live_xml.empty()) {
+    RETURN_IF_ERROR(copy_write_cache_properties(live_xml, document.document_element()));
+  }
   return format_xml(document);
 }
 
@@ -355,6 +398,30 @@ Result<std::string> omit_guest_state(const std::string& xml) {
   for (const pugi::xpath_node& match :
        document.select_nodes("//target/@state | //target/@tray | //mac/@currentAddress")) {
     match.parent().remove_attribute(match.attribute());
+  }
+  return format_xml(document);
+}
+
+Result<std::string> set_write_through_devices(const std::string& live_xml,
+                                              const std::vector<WriteThroughDevice>& devices) {
+  ASSIGN_OR_RETURN(const auto document, parse_xml(live_xml));
+  const xml_node domain = document.document_element();
+  std::set<std::string> devices_with_flush_feature;
+  for (const pugi::xpath_node& property : domain.select_nodes(kWriteCacheProperties)) {
+    if (get_text(property.node(), "@name") != "write-cache") {
+      devices_with_flush_feature.insert(get_text(property.node(), "../../@alias"));
+    }
+  }
+  remove_write_cache_properties(domain);
+  for (const WriteThroughDevice& device : devices) {
+    set_attributes(domain, {{"xmlns:qemu", kQemuNamespace}});
+    xml_node properties = ensure_device_override(domain, device.device_id.c_str());
+    set_attributes(properties.append_child("qemu:property"),
+                   {{"name", "write-cache"}, {"type", "string"}, {"value", "off"}});
+    if (device.needs_flush_feature || devices_with_flush_feature.contains(device.device_id)) {
+      set_attributes(properties.append_child("qemu:property"),
+                     {{"name", "x-enable-wce-if-config-wce"}, {"type", "bool"}, {"value", "true"}});
+    }
   }
   return format_xml(document);
 }

@@ -31,6 +31,8 @@ struct DiskImage {
   // The path, or the name of the export or the volume.
   std::string location;
   std::string format;
+  // QEMU holds requests while it reconnects. libvirt supports that since version 9.2.
+  bool has_reconnect_delay = false;
 
   // Whether the guest's requests can reach a handoff disk through this image.
   bool serves_guest_from_handoff() const { return role != Role::kMirror && !disk_name.empty(); }
@@ -47,6 +49,8 @@ struct DomainDisk {
   std::string xml;
   // The ID of QEMU's device. Only a running domain has it.
   std::string device_id;
+  // The chain ends in a handoff disk whose format can name a backing file, and the XML does not exclude that.
+  bool may_have_hidden_image = false;
 
   // Returns null unless disk_name is one of the images.
   const DiskImage* find_image(const std::string& disk_name) const;
@@ -71,6 +75,9 @@ struct DomainDescription {
   // As in wire::InspectDomainResponse.
   std::map<std::string, std::string> resize_blockers;
 };
+
+// Returns the blocker of a device with a backing image outside handoff. A known location follows it.
+std::string format_backing_blocker(const std::string& target);
 
 // `xml` is an output of libvirt.
 Result<DomainDescription> describe_domain(const std::string& xml);
@@ -99,6 +106,17 @@ Result<std::string> copy_element(const char* name, const std::string& source_xml
 
 // Removes what a running guest changes by itself, and QEMU migrates.
 Result<std::string> omit_guest_state(const std::string& xml);
+
+// A device whose write cache is off.
+struct WriteThroughDevice {
+  std::string device_id;
+  // A machine type before 5.1 would not offer the flush feature, which the guest has accepted.
+  bool needs_flush_feature = false;
+};
+// Makes the destination of a handoff start `devices` with their write caches off. rewrite_domain_xml applies
+// that from LibvirtDomain.live_xml, and no definition keeps it.
+Result<std::string> set_write_through_devices(const std::string& live_xml,
+                                              const std::vector<WriteThroughDevice>& devices);
 
 // Returns a <disk> element. Without a target, it is the destination of a block copy.
 std::string make_disk_xml(const hypervisor::DiskAttachment& disk, const std::string& target);
