@@ -164,6 +164,23 @@ TEST_F(LayerTest, MapAboveItsBudgetStaysBoundedAndRight) {
   }
 }
 
+// Each read starts in an unknown window and ends in a known one, whose entries the load may erase.
+TEST_F(LayerTest, ReadAcrossWindowsIsRightWhenItsLoadErasesTheMap) {
+  constexpr uint64_t kFragmentedSize = 160 * kMiB;
+  MemoryVolume& layer = add_layer();
+  for (uint64_t offset = 0; offset < kFragmentedSize; offset += 2 * kSectorSize) {
+    layer.set_version({offset, kSectorSize}, 7);
+  }
+  TestHost small_host = create_host({.capacity_bytes = kMiB});
+  TestDisk disk(small_host, volume, chain);
+  disk.run_task(disk.disk.load_layer_map());
+
+  for (uint64_t boundary = kFragmentedSize - kMiB; boundary > 0; boundary -= kMiB) {
+    const ByteRange range{boundary - kBlockSize, 2 * kBlockSize};
+    ASSERT_EQ(disk.read_versions(range), list_versions(range)) << "offset=" << range.offset;
+  }
+}
+
 TEST_F(LayerTest, ReadInFlightIsRepeatedOnTheMergedChain) {
   MemoryVolume& parent = add_layer();
   parent.set_version(get_block_range(0, 2), 1);

@@ -56,7 +56,7 @@ class RangeMap {
   }
 
   // Partitions `range` in ascending order: calls visit_entry(ByteRange, Value) for each mapped part and
-  // visit_gap(ByteRange) for each other part.
+  // visit_gap(ByteRange) for each other part. The visitors must not change this map.
   template <typename EntryVisitor, typename GapVisitor>
   void visit_range(ByteRange range, EntryVisitor visit_entry, GapVisitor visit_gap) const {
     uint64_t offset = range.offset;

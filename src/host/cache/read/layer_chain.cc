@@ -112,6 +112,7 @@ void LayerChain::start_read(ByteRange range, const ReadTarget& target, ChainRead
   };
   // The oldest volume usually has most of the data, so its fills span the small ranges that others hide.
   RangeList oldest_parts;
+  RangeList unknown_parts;
   state_->visit_range(
       range,
       [&](ByteRange part, const BaseLayer::Image& image) {
@@ -122,13 +123,14 @@ void LayerChain::start_read(ByteRange range, const ReadTarget& target, ChainRead
         }
       },
       [&](ByteRange part) { target.store_range(part, nullptr); },
-      [&](ByteRange part) {
-        while (part.length > 0) {
-          const ByteRange prefix = LayerMap::get_window_prefix(part);
-          pending.lookups.push_back({prefix, state_->map->load_window(prefix.offset), state_->map});
-          part = make_range(prefix.end(), part.end());
-        }
-      });
+      [&](ByteRange part) { unknown_parts.push_back(part); });
+  for (ByteRange part : unknown_parts) {
+    while (part.length > 0) {
+      const ByteRange prefix = LayerMap::get_window_prefix(part);
+      pending.lookups.push_back({prefix, state_->map->load_window(prefix.offset), state_->map});
+      part = make_range(prefix.end(), part.end());
+    }
+  }
   if (!oldest_parts.empty()) {
     read_parts(oldest_parts, state_->images.back());
   }

@@ -81,6 +81,7 @@ Task<> LayerMap::run_background_load() {
 ByteRange LayerMap::get_window_prefix(ByteRange range) { return get_aligned_prefix(range, kLayerWindowSize); }
 
 Future<Result<>> LayerMap::load_window(uint64_t offset) {
+  HANDOFF_CHECK(visit_count_ == 0, "a visitor has started a load: offset={}", offset);
   const ByteRange window{align_down(offset, kLayerWindowSize), kLayerWindowSize};
   const auto [load, is_new] = window_loads_.try_emplace(window.offset);
   if (is_new) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "base/common/scope_exit.h"
 #include "host/cache/memory/range_map.h"
 #include "replication/volume_store.h"
 
@@ -37,9 +38,12 @@ class LayerMap {
   LayerMap(const LayerMap&) = delete;
   LayerMap& operator=(const LayerMap&) = delete;
 
-  // Partitions `range` in ascending order, and calls visit(ByteRange, Location) for each part.
+  // Partitions `range` in ascending order, and calls visit(ByteRange, Location) for each part. The
+  // visitor must not start a load, which can erase the entries.
   template <typename Visitor>
   void visit_range(ByteRange range, Visitor visit) const {
+    ++visit_count_;
+    const ScopeExit end_visit([this] { --visit_count_; });
     const auto visit_entry = [&](ByteRange part, Entry entry) {
       visit(part, Location{entry.is_zero ? Location::kZero : Location::kData, entry.layer_index});
     };
@@ -84,6 +88,8 @@ class LayerMap {
   // A subset of the ranges that are scanned in every layer.
   RangeSet known_;
   size_t published_entry_count_ = 0;
+  // The calls of visit_range that have not returned.
+  mutable size_t visit_count_ = 0;
   // The key is the window's offset.
   std::map<uint64_t, Future<Result<>>> window_loads_;
   // kNoDeadline during a background load.
