@@ -33,10 +33,14 @@ inline constexpr uint64_t kMaxLabelSize = 32 * kKiB;
 inline constexpr uint64_t kMaxReadSize = 4 * kMiB;
 
 inline constexpr uint64_t kSegmentAlignment = 4 * kMiB;
+// Of a disk's overlay, and of each of its layers.
 inline constexpr int kMaxLogsPerDisk = 8;
+inline constexpr int kMaxLogsPerImage = 32;
 inline constexpr int kMaxDisksPerGroup = 16;
 // Of one disk's chain, without its base image.
 inline constexpr int kMaxLayerCount = 128;
+// Of the overlays and layers of one group's disks.
+inline constexpr size_t kMaxGroupLogCount = 8192;
 
 // The load of a transfer in bytes, including the record header and index entry of each extent.
 constexpr uint64_t compute_transfer_cost(uint64_t byte_count, uint64_t extent_count) {

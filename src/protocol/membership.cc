@@ -26,10 +26,10 @@ Result<> validate_servers(const google::protobuf::RepeatedPtrField<StorageServer
   return {};
 }
 
-Result<> validate_volume(const VolumeLayout& volume) {
+Result<> validate_volume(const VolumeLayout& volume, int max_log_count) {
   RETURN_IF_ERROR(validate_range({0, volume.size()}));
   if (volume.segment_size() == 0 || volume.segment_size() % kSegmentAlignment != 0 || volume.logs().empty() ||
-      volume.logs_size() > kMaxLogsPerDisk) {
+      volume.logs_size() > max_log_count) {
     return make_error(ErrorCode::kInvalidArgument,
                       "invalid volume layout: volume_id={} segment_size={} log_count={}", volume.volume_id(),
                       volume.segment_size(), volume.logs_size());
@@ -52,7 +52,7 @@ Result<> validate_layers(const DiskLayout& disk) {
   }
   const auto is_new_log = [&](const LogLayout& log) { return log_ids.insert(log.log_id()).second; };
   for (const VolumeLayout& layer : disk.layers()) {
-    RETURN_IF_ERROR(validate_volume(layer));
+    RETURN_IF_ERROR(validate_volume(layer, kMaxLogsPerDisk));
     if (!volume_ids.insert(layer.volume_id()).second || !std::ranges::all_of(layer.logs(), is_new_log)) {
       return make_error(ErrorCode::kInvalidArgument, "disk {} names a volume or a log twice: volume_id={}",
                         quote_text(disk.name()), layer.volume_id());
@@ -132,10 +132,10 @@ Result<> validate_layout(const GroupLayout& layout) {
     if (disk.has_limits()) {
       RETURN_IF_ERROR(validate_disk_limits(disk.limits().limits()));
     }
-    RETURN_IF_ERROR(validate_volume(disk.overlay()));
+    RETURN_IF_ERROR(validate_volume(disk.overlay(), kMaxLogsPerDisk));
     RETURN_IF_ERROR(validate_layers(disk));
     if (disk.has_base()) {
-      RETURN_IF_ERROR(validate_volume(disk.base()));
+      RETURN_IF_ERROR(validate_volume(disk.base(), kMaxLogsPerImage));
     }
   }
   return {};

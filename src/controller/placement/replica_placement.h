@@ -12,7 +12,6 @@ namespace handoff::controller {
 inline constexpr uint64_t kDiskSegmentSize = 32 * kGiB;
 // Small segments on many replica sets give a popular image no hot server.
 inline constexpr uint64_t kImageSegmentSize = 4 * kMiB;
-inline constexpr int kMaxLogsPerImage = 32;
 
 struct ReplicaMove {
   ServerId source_server_id;

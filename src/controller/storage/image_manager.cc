@@ -41,9 +41,10 @@ Result<Image*> ImageManager::allocate_image(const v1::ImageHeader& header) {
   prototype.set_image(header.name());
   ASSIGN_OR_RETURN(const LogId import_log_id, logs_.allocate_log(prototype));
   record.set_import_log_id(import_log_id);
-  ASSIGN_OR_RETURN(*record.mutable_volume(),
-                   logs_.allocate_volume(prototype, align_up(header.size(), kSectorSize), kImageSegmentSize,
-                                         std::min<uint64_t>(inventory_.servers.size(), kMaxLogsPerImage)));
+  ASSIGN_OR_RETURN(
+      *record.mutable_volume(),
+      logs_.allocate_volume(prototype, align_up(header.size(), kSectorSize), kImageSegmentSize,
+                            std::min<uint64_t>(inventory_.servers.size(), wire::kMaxLogsPerImage)));
   Image& image = inventory_.images[header.name()];
   *inventory_.edit_record(image) = std::move(record);
   return &image;

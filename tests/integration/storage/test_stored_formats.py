@@ -5,21 +5,12 @@ To write the archive of a new release, run this in tests/:
     python3 integration/storage/test_stored_formats.py ARCHIVE.tar.xz
 """
 
-import contextlib
-import re
-import secrets
-import subprocess
 import sys
-import tarfile
-import tempfile
-from pathlib import Path
-from urllib.parse import unquote
 
 import pytest
 
-from harness.cluster import Cluster
+from harness.cluster_archives import connect_to_owner, extract_archive, isolate_cluster, write_archive
 from harness.nbd_client import connect_to_export, write_flushed_data
-from harness.polling import wait_until
 
 SECTOR_SIZE = 512
 SECTOR_COUNT = 2048
@@ -54,36 +45,7 @@ def send_writes(export, writes):
             export.trim(sector_count * SECTOR_SIZE, first_sector * SECTOR_SIZE)
 
 
-@contextlib.contextmanager
-def isolate_cluster(cluster):
-    """Gives the cluster its own loopback and /dev/shm, because the archive fixes its ports and server IDs.
-
-    It also gets a new boot ID. In the same boot, a host refuses to resume in another socket directory.
-    """
-    script = """cd /proc/sys/kernel/random && ip link set lo up && mount -t tmpfs tmpfs /dev/shm &&
-                cat uuid >/dev/shm/boot_id && mount --bind /dev/shm/boot_id boot_id && echo && cat"""
-    arguments = ["unshare", "--map-root-user", "--net", "--mount", "sh", "-c", script]
-    with (tempfile.TemporaryDirectory(dir="/tmp") as runtime_directory,
-          subprocess.Popen(arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder):
-        assert holder.stdout.readline(), "cannot create the namespaces"
-        cluster.command[:0] = ["nsenter", "--target", holder.pid, "--user", "--net", "--mount",
-                               "--preserve-credentials", "env", f"HANDOFF_RUNTIME_DIR={runtime_directory}"]
-        try:
-            yield
-        finally:
-            cluster.destroy()
-
-
-def connect_to_owner(cluster, name):
-    """Until the host reports, the disk's record names a socket of the cluster that wrote the archive."""
-    def get_current_owner():
-        owner = cluster.wait_for_success("disk", "show", name)["owner"]
-        return owner and Path(unquote(owner["nbd_uri"].partition("socket=")[2])).is_socket() and owner
-
-    return connect_to_export(wait_until(get_current_owner, f"disk {name} has an export in this cluster"))
-
-
-def write_archive(cluster, archive_path):
+def populate_cluster(cluster):
     cluster.start("--no-tls").import_image("base", compute_clone_contents([]))
     cluster.run_json("rollout", "--exec", "true", "--wait-for", "exit", "--log-dir", cluster.directory)
     cluster.run_json("disk", "create", "root", "--size", "1M", "--base", "base")
@@ -108,18 +70,6 @@ def write_archive(cluster, archive_path):
     export.flush()
     send_writes(export, UNFLUSHED_WRITES)
     cluster.stop()
-    with tarfile.open(archive_path, "w:xz") as archive:
-        for name in ("cluster.state", "data"):
-            archive.add(cluster.directory / name, name)
-
-
-def extract_archive(cluster, release):
-    archive_path = Path(__file__).parent / f"data/cluster-{release}.tar.xz"
-    cluster.directory.mkdir(mode=0o700)
-    subprocess.run(["tar", "--no-same-owner", "-xf", archive_path, "-C", cluster.directory], check=True)
-    # The ID selects the processes that `cluster down` kills, so concurrent tests must not share it.
-    cluster.state_path.write_text(
-        re.sub(r'cluster_id: "\w+"', f'cluster_id: "{secrets.token_hex(8)}"', cluster.state_path.read_text()))
 
 
 def read_disk(cluster, name):
@@ -131,7 +81,7 @@ def read_disk(cluster, name):
 @pytest.mark.parametrize("release", ["0.1.0", "3101ec1", "0.2.0", "0.3.0"])
 def test_the_records_and_data_of_a_release_open_whole(make_cluster, release):
     cluster = make_cluster()
-    extract_archive(cluster, release)
+    extract_archive(cluster, f"cluster-{release}")
     with isolate_cluster(cluster):
         cluster.start()
         assert cluster.list_cordoned_hosts() == ["host-1"]
@@ -160,7 +110,7 @@ def test_the_records_and_data_of_a_release_open_whole(make_cluster, release):
 @pytest.mark.parametrize("release", ["0.3.0"])
 def test_the_snapshots_clones_and_limits_of_a_release_open_whole(make_cluster, release):
     cluster = make_cluster()
-    extract_archive(cluster, release)
+    extract_archive(cluster, f"cluster-{release}")
     with isolate_cluster(cluster):
         cluster.start()
         assert cluster.wait_for_success("disk", "show", "data")["limits"]["iops"] == IOPS_LIMIT
@@ -180,7 +130,4 @@ def test_the_snapshots_clones_and_limits_of_a_release_open_whole(make_cluster, r
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as directory:
-        new_cluster = Cluster(Path(directory) / "cluster")
-        with isolate_cluster(new_cluster):
-            write_archive(new_cluster, sys.argv[1])
+    write_archive(sys.argv[1], populate_cluster)
