@@ -1,5 +1,6 @@
 """Cinder's volumes as handoff disks. A connection is only the disk's name: the compute driver attaches it."""
 
+import hashlib
 from typing import Any
 
 from cinder import coordination, exception
@@ -37,6 +38,15 @@ def parse_limits(volume_type_id: str) -> disk_limits_pb2.DiskLimits:
                     f"whole numbers for {', '.join(LIMIT_FIELDS)}")
             setattr(limits, LIMIT_FIELDS[key], int(value))
     return limits
+
+
+def format_base_image_name(image_meta: dict[str, Any]) -> str:
+    """Glance's clients can choose an ID, also that of a purged image, so the name covers the contents too.
+
+    An image at an external location has no hash.
+    """
+    identity = [str(image_meta.get(key)) for key in ("os_hash_value", "checksum", "owner", "created_at")]
+    return f"glance-{image_meta['id']}-{hashlib.sha256(repr(identity).encode()).hexdigest()[:16]}"
 
 
 class HandoffDriver(driver.VolumeDriver):  # type: ignore[misc]
@@ -196,7 +206,7 @@ class HandoffDriver(driver.VolumeDriver):  # type: ignore[misc]
 
     def _import_base_image(self, context: Any, volume: Any, image_service: Any, image_id: str) -> str:
         """Returns the name of the base image, which only its first volume downloads."""
-        name = f"glance-{image_id}"
+        name = format_base_image_name(image_service.show(context, image_id))
         with coordination.COORDINATOR.get_lock(f"handoff-{name}"):
             if not self._client.find("GetImage", name):
                 with image_utils.temporary_file() as path:

@@ -3,11 +3,13 @@
 Each test leaves every host in service and every instance running. CI omits those named "long".
 """
 
+import contextlib
 import os
 import random
 import statistics
 import subprocess
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -72,6 +74,13 @@ def start_slow_migration(cloud, instance, host):
 
 def show_disk(cloud, volume_id):
     return cloud.cluster.run_command("disk", "show", f"volume-{volume_id}")
+
+
+def read_first_mebibyte(cloud, volume_id, output_directory):
+    path = output_directory / f"{random.getrandbits(64)}.raw"
+    cloud.cluster.run_command("disk", "export", f"volume-{volume_id}", path)
+    with path.open("rb") as file:
+        return file.read(1 << 20)
 
 
 def attach_volume(cloud, instance, volume_id):
@@ -165,7 +174,8 @@ def test_client_resolves_lost_answers(cloud):
 
 def test_instances_share_one_base_image(cloud, instances):
     images = cloud.cluster.run_command("image", "list")["images"]
-    assert [(image["name"], image["clone_count"]) for image in images] == [(f"glance-{cloud.image_id}", 3)]
+    assert [(image["name"].rpartition("-")[0], image["clone_count"]) for image in images] == [
+        (f"glance-{cloud.image_id}", 3)]
     for instance, host in zip(instances, cloud.hosts):
         check_instance(instance, host)
 
@@ -308,12 +318,6 @@ def test_snapshot_of_a_running_instance_boots(cloud, instance):
 
 
 def test_clone_revert_and_upload_have_the_right_data(cloud, tmp_path):
-    def read_volume(volume_id):
-        path = tmp_path / f"{random.getrandbits(64)}.raw"
-        cloud.cluster.run_command("disk", "export", f"volume-{volume_id}", path)
-        with path.open("rb") as file:
-            return file.read(len(contents))
-
     contents = random.randbytes(1 << 20)
     (tmp_path / "image.raw").write_bytes(contents)
     run_program("qemu-img", "convert", "-O", "qcow2", tmp_path / "image.raw", tmp_path / "image.qcow2")
@@ -327,7 +331,7 @@ def test_clone_revert_and_upload_have_the_right_data(cloud, tmp_path):
     cloud.call_cinder("POST", f"/volumes/{volume_id}/action", {"revert": {"snapshot_id": snapshot_id}})
     cloud.wait_for_status("volume", volume_id, "available")
     cloud.wait_for_status("snapshot", snapshot_id, "available")
-    assert read_volume(volume_id) == contents
+    assert read_first_mebibyte(cloud, volume_id, tmp_path) == contents
     delete_object(cloud, "snapshot", snapshot_id)
     delete_object(cloud, "volume", volume_id)
 
@@ -336,8 +340,28 @@ def test_clone_revert_and_upload_have_the_right_data(cloud, tmp_path):
     cloud.wait_for_status("volume", clone_id, "available")
     copy_id = cloud.create_volume(imageRef=upload["image_id"])
     for changed_id in (clone_id, copy_id):
-        assert read_volume(changed_id) == b"\7" * 4096 + contents[4096:]
+        assert read_first_mebibyte(cloud, changed_id, tmp_path) == b"\7" * 4096 + contents[4096:]
         delete_object(cloud, "volume", changed_id)
+
+
+def test_new_image_with_the_id_of_a_purged_one_has_its_own_data(cloud, tmp_path):
+    image_id = str(uuid.uuid4())
+    path = tmp_path / "image.raw"
+
+    def upload_after_purge():
+        # The purge omits the rows that were deleted in the current second.
+        for command in ("purge", "purge_images_table"):
+            cloud.services.manage_service("glance", "db", command, "--age_in_days", 0, "--max_rows", 1000)
+        with contextlib.suppress(CloudError):
+            return cloud.upload_image(path, id=image_id)
+
+    for upload_image in (partial(cloud.upload_image, path, id=image_id),
+                         partial(wait_until, upload_after_purge, "Glance accepts the ID again")):
+        path.write_bytes(random.randbytes(1 << 20))
+        volume_id = cloud.create_volume(imageRef=upload_image())
+        assert read_first_mebibyte(cloud, volume_id, tmp_path) == path.read_bytes()
+        delete_object(cloud, "volume", volume_id)
+        cloud.call_glance("DELETE", f"/v2/images/{image_id}")
 
 
 def test_qos_specs_become_disk_limits(cloud):
