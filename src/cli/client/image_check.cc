@@ -55,24 +55,6 @@ Task<Result<uint64_t>> find_data_end(const QemuImage& image, std::string output_
   co_return data_end;
 }
 
-Task<Result<>> check_is_whole_disk(const QemuImage& image, std::string output_path) {
-  using nlohmann::json;
-  CO_ASSIGN_OR_RETURN(const int exit_code,
-                      co_await run_qemu_img(image, {"qemu-img", "info", "--output=json"}, output_path));
-  const json info = json::parse(std::ifstream(output_path), nullptr, false);
-  if (exit_code != 0 || !info.is_object()) {
-    co_return make_inconsistency_error(image, output_path);
-  }
-  for (const json& bitmap : info.value(json::json_pointer("/format-specific/data/bitmaps"), json::array())) {
-    if (bitmap.value("name", "") == kChangesMarker) {
-      co_return make_error(ErrorCode::kInvalidArgument,
-                           "the file has only the changes since a snapshot; name that snapshot's export with "
-                           "'qemu-img rebase -u', and import the result of 'qemu-img convert'");
-    }
-  }
-  co_return {};
-}
-
 }  // namespace
 
 Result<std::unique_ptr<Subprocess>> QemuImage::start_program(std::vector<std::string> arguments,
@@ -87,14 +69,34 @@ Result<std::unique_ptr<Subprocess>> QemuImage::start_program(std::vector<std::st
       {.arguments = std::move(arguments), .output_path = output_path, .inherited_descriptors = {descriptor}});
 }
 
+Task<Result<bool>> has_changes_marker(QemuImage image, std::string scratch_directory) {
+  using nlohmann::json;
+  const std::string output_path = scratch_directory + "/info.json";
+  CO_ASSIGN_OR_RETURN(const int exit_code,
+                      co_await run_qemu_img(image, {"qemu-img", "info", "--output=json"}, output_path));
+  const json info = json::parse(std::ifstream(output_path), nullptr, false);
+  if (exit_code != 0 || !info.is_object()) {
+    co_return make_inconsistency_error(image, output_path);
+  }
+  co_return std::ranges::any_of(
+      info.value(json::json_pointer("/format-specific/data/bitmaps"), json::array()),
+      [](const json& bitmap) { return bitmap.value("name", "") == kChangesMarker; });
+}
+
 Task<Result<>> check_image(QemuImage image, ImageSource& file, std::string scratch_directory) {
   CO_RETURN_IF_ERROR(check_image_tables(image.format, file));
   CO_ASSIGN_OR_RETURN(const uint64_t data_end,
                       co_await find_data_end(image, scratch_directory + "/map.json"));
   CO_RETURN_IF_ERROR(check_file_contains(file, {0, data_end}));
   CO_RETURN_IF_ERROR(co_await check_metadata(image, scratch_directory + "/check.log"));
-  if (image.format == "qcow2") {
-    co_return co_await check_is_whole_disk(image, scratch_directory + "/info.json");
+  if (image.format != "qcow2") {
+    co_return {};
+  }
+  CO_ASSIGN_OR_RETURN(const bool has_marker, co_await has_changes_marker(image, scratch_directory));
+  if (has_marker) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "the file has only the changes since a snapshot; name that snapshot's export with "
+                         "'qemu-img rebase -u', and import the result of 'qemu-img convert'");
   }
   co_return {};
 }

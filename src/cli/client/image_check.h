@@ -22,6 +22,9 @@ struct QemuImage {
                                                     const std::string& output_path) const;
 };
 
+// Precondition: the format is qcow2.
+Task<Result<bool>> has_changes_marker(QemuImage image, std::string scratch_directory);
+
 // Fails if the image is inconsistent or truncated, or has kChangesMarker. QEMU opens such an image for
 // reading, and returns zeros or metadata in place of its data. `file` reads the image's undecoded bytes.
 // Precondition: QEMU has accepted the header.

@@ -64,6 +64,7 @@ class Qcow2Sink final : public ImageSink {
     if (has_only_changes_) {
       RETURN_IF_ERROR(run_qemu_img({"bitmap", "--add", "--disable", "-f", "qcow2", get_descriptor_path(),
                                     std::string(kChangesMarker)}));
+      RETURN_IF_ERROR(check_marker_is_stored());
     }
     return file_->commit();
   }
@@ -77,6 +78,21 @@ class Qcow2Sink final : public ImageSink {
                         result.error().message);
     }
     return {};
+  }
+
+  // qemu-img stores a bitmap when it closes the image, and exits with 0 even if that fails.
+  Result<> check_marker_is_stored() {
+    return add_path(use_scratch_directory([&](const std::string& directory) -> Result<> {
+      ASSIGN_OR_RETURN(const bool has_marker, server_.run_task([&] {
+        return has_changes_marker({"qcow2", file_->get_descriptor()}, directory);
+      }));
+      if (!has_marker) {
+        return make_error(ErrorCode::kIoError,
+                          "qemu-img has not stored the bitmap {}; the file system may be full",
+                          kChangesMarker);
+      }
+      return {};
+    }));
   }
 
   Result<> run_qemu_img(std::vector<std::string> arguments) {

@@ -1,6 +1,7 @@
 """Exports of snapshots and imports of disks, judged by qemu-img. They include docs/guides/backup.md."""
 
 import json
+import os
 import random
 
 import pytest
@@ -174,3 +175,23 @@ def test_an_export_to_a_full_file_system_fails_and_leaves_no_file(make_file_syst
         assert error["code"] == "no_space" and str(path) in error["message"]
         assert [entry.name for entry in file_system.path.iterdir()] == ["lost+found"]
     cluster.wait_for_success("snapshot", "delete", "large")
+
+
+def test_an_incremental_export_fails_if_its_marker_does_not_fit(make_file_system, make_cluster, tmp_path):
+    file_system = make_file_system(tmp_path / "small", size=16 * MIB)
+    cluster = make_cluster().start("--hosts", 1)
+    export = connect_to_export(cluster.attach_new_disk("data"))
+    for name in ("monday", "tuesday"):
+        write_flushed_data(export, 64 * 1024)
+        cluster.run_json("snapshot", "create", name, "--disk", "data")
+    filler_path, path = file_system.path / "filler", file_system.path / "tuesday.qcow2"
+    with filler_path.open("wb", buffering=0) as filler, pytest.raises(OSError):
+        while True:
+            os.posix_fallocate(filler.fileno(), filler_path.stat().st_size, 4096)
+
+    # The first export that succeeds has the least space that suffices.
+    arguments = ("snapshot", "export", "tuesday", path, "--since", "monday")
+    while "error" in cluster.run_json(*arguments, exit_code=None):
+        assert not path.exists()
+        os.truncate(filler_path, filler_path.stat().st_size - 4096)
+    assert "only the changes" in cluster.expect_error("disk", "import", "restored", path)
