@@ -132,7 +132,8 @@ Task<Result<>> GroupClosing::flush_and_detach() {
   ownership::OwnershipGroup& ownership = attachment_.get_ownership();
   if (!co_await flush_remaining_writes()) {
     // The detachment waits for the records in flight, which a full server may never accept.
-    co_return co_await race_tasks(ownership.detach_disks(), succeed_after(kShortDetachTimeout));
+    co_return co_await race_tasks(ownership.detach_disks(/*has_discarded_writes=*/true),
+                                  succeed_after(kShortDetachTimeout));
   }
   // The detachment only spares another host the takeover, so unreachable storage does not prevent a stop. Nor
   // does it fail the close of a standalone disk, whose exports are removed.

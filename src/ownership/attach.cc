@@ -89,11 +89,12 @@ void restore_checkpoints(const GroupLogs& logs, const wire::LogCheckpoints& chec
   }
 }
 
-Task<Result<>> commit_detachment(Holder& holder) {
+Task<Result<>> commit_detachment(Holder& holder, bool has_discarded_writes) {
   CO_RETURN_IF_ERROR(co_await holder.drain_logs("detach"));
   FinalPositions data_positions = holder.get_logs().list_committed_positions();
   data_positions.DeleteSubrange(0, 1);
-  const wire::OwnershipRecord record = holder.get_machine().start_detach(std::move(data_positions));
+  wire::OwnershipRecord record = holder.get_machine().start_detach(std::move(data_positions));
+  record.set_has_discarded_writes(has_discarded_writes);
   co_return co_await holder.get_logs().get_ownership_log().append_metadata(record.SerializeAsString()).wait();
 }
 
@@ -135,7 +136,7 @@ Task<Result<Epoch>> OwnershipGroup::probe_promised_epoch(wire::LogCheckpoints ch
                       co_await probe_logs(holder_->get_logs().get_owned_logs(), kElectionStragglerTimeout));
   for (size_t index = 0; index < polls.size(); ++index) {
     GroupLogs& logs = holder_->get_logs();
-    if (const auto update = logs.get_metadata_update(*logs.get_owned_logs()[index], /*is_takeover=*/false)) {
+    if (const auto update = logs.get_metadata_update(*logs.get_owned_logs()[index], /*loss_epoch=*/Epoch())) {
       CO_RETURN_IF_ERROR(update(polls[index].find_most_advanced()->state.metadata()));
     }
   }
@@ -203,14 +204,14 @@ Task<Result<>> OwnershipGroup::reacquire_restored(Epoch promised_epoch) {
   co_return machine.check_state<Owned>("reacquire");
 }
 
-Task<Result<>> OwnershipGroup::detach_disks() {
+Task<Result<>> OwnershipGroup::detach_disks(bool has_discarded_writes) {
   StateMachine& machine = holder_->get_machine();
   const GroupLogs& logs = holder_->get_logs();
   if (!machine.is_in<Unowned>()) {
     Result<> detached;
     // The reacquisition after a failed takeover interrupts an attempt.
     do {
-      detached = co_await commit_detachment(*holder_);
+      detached = co_await commit_detachment(*holder_, has_discarded_writes);
     } while (!detached && machine.is_in<Reacquiring, Recommitting, Owned>());
     CO_RETURN_IF_ERROR(detached);
     final_positions_ = logs.list_committed_positions();

@@ -134,6 +134,11 @@ bool is_detached(const QuorumResponse& poll) {
   return decode_ownership_record(poll.find_most_advanced()->state).state() == wire::OWNERSHIP_STATE_DETACHED;
 }
 
+bool has_lost_writes(const QuorumResponse& poll) {
+  return !is_detached(poll) ||
+         decode_ownership_record(poll.find_most_advanced()->state).has_discarded_writes();
+}
+
 // The earlier holder needs a quorum for its lease, and that quorum shares a replica with the fenced one.
 Duration get_lease_wait(const QuorumResponse& poll) {
   if (is_detached(poll) || !is_guard_enabled("lease_wait")) {
@@ -232,7 +237,7 @@ Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::
         co_await sleep_until(lease_end_time);
         CO_RETURN_IF_ERROR(check_request ? check_request() : Result<>());
         co_return Election{fence.epoch, std::move(*recovery.tail),
-                           !is_detached(recovery.poll) && is_guard_enabled("takeover_mark")};
+                           has_lost_writes(recovery.poll) && is_guard_enabled("takeover_mark")};
       }
       failure = Failure(recovery.tail.error());
       observed_epoch = fence.epoch;

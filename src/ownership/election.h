@@ -37,7 +37,7 @@ Task<Result<std::vector<QuorumResponse>>> probe_logs(std::span<ReplicatedLog* co
 struct Election {
   Epoch epoch;
   replication::LogTail ownership_tail;
-  // The previous owner has not detached, so its unflushed writes are lost.
+  // The previous owner has not detached, or has discarded its unflushed writes.
   bool is_takeover = false;
 };
 

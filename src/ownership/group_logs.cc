@@ -139,20 +139,21 @@ std::vector<ReplicatedLog*> GroupLogs::list_logs_of_own_seals() const {
   return logs;
 }
 
-replication::MetadataUpdate GroupLogs::get_metadata_update(const ReplicatedLog& log, bool is_takeover) {
+replication::MetadataUpdate GroupLogs::get_metadata_update(const ReplicatedLog& log, Epoch loss_epoch) {
   for (int index = 0; index < layout_.disks_size(); ++index) {
     wire::DiskLayout& disk = *layout_.mutable_disks(index);
     if (disks_[index].overlay->get_logs().front().get() == &log) {
-      return std::bind_front(wire::update_size_record, std::cref(disk.overlay()));
+      return std::bind_front(wire::update_size_record, std::cref(disk.overlay()), loss_epoch);
     }
     if (wire::find_sealing_layer(disk) != nullptr &&
         disks_[index].sealing_layer->get_logs().front().get() == &log) {
-      return [&disk, is_takeover](const std::string& recovered) -> Result<std::optional<std::string>> {
+      return [&disk, loss_epoch](const std::string& recovered) -> Result<std::optional<std::string>> {
         wire::VolumeLayout& layer = *disk.mutable_layers(0);
         ASSIGN_OR_RETURN(auto metadata,
-                         wire::seal_size_record(layer, disk.overlay().volume_id(), is_takeover, recovered));
-        layer.set_is_sealed_after_takeover(
-            wire::decode_size_record(metadata.value_or(recovered)).is_sealed_after_takeover());
+                         wire::seal_size_record(layer, disk.overlay().volume_id(), loss_epoch, recovered));
+        const wire::SizeRecord seal = wire::decode_size_record(metadata.value_or(recovered));
+        layer.set_is_sealed_after_takeover(seal.is_sealed_after_takeover());
+        layer.set_last_loss_epoch(seal.last_loss_epoch());
         return metadata;
       };
     }

@@ -48,7 +48,8 @@ class GroupLogs {
   // from that ownership, and of the overlays above them, which no other holder has written.
   std::vector<ReplicatedLog*> list_logs_of_own_seals() const;
   // Returns the argument of log.recover_and_start_epoch: null unless `log` is the first of its volume.
-  replication::MetadataUpdate get_metadata_update(const ReplicatedLog& log, bool is_takeover);
+  // loss_epoch is that of wire::update_size_record.
+  replication::MetadataUpdate get_metadata_update(const ReplicatedLog& log, Epoch loss_epoch);
   // Makes the sealing layers ordinary ones, and returns false if there are none. Precondition: their logs
   // have started this holder's epoch with get_metadata_update, and all their records have committed.
   bool finish_seals();

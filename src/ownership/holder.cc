@@ -165,7 +165,7 @@ Task<Result<>> Holder::start_recovered_epoch(Epoch epoch, replication::LogTail o
   CO_RETURN_IF_ERROR(co_await owned.wait());
   std::vector<Task<Result<>>> starts;
   for (ReplicatedLog* log : logs_.get_data_logs()) {
-    replication::MetadataUpdate update = logs_.get_metadata_update(*log, is_takeover);
+    replication::MetadataUpdate update = logs_.get_metadata_update(*log, is_takeover ? epoch : Epoch());
     if (std::ranges::count(logs_.get_sealing_logs(), log) > 0) {
       starts.push_back(seal_log(*log, epoch, straggler_timeout, std::move(update)));
     } else if (log->find_leader() != nullptr) {

@@ -58,7 +58,7 @@ class OwnershipGroup {
   Task<Result<>> acquire_ownership(wire::OpenMode mode, Epoch max_owner_epoch = Epoch(UINT64_MAX),
                                    std::function<Result<>()> check_request = {});
   // Stops serving, waits for the appended records and ends ownership. The next attach waits for no lease.
-  Task<Result<>> detach_disks();
+  Task<Result<>> detach_disks(bool has_discarded_writes = false);
   // A serving owner below min_epoch starts to reacquire, unless storage is unreachable or has fenced it.
   void raise_epoch(Epoch min_epoch);
   // Continues the ownership of an earlier process of this host, which has ended, whether or not it detached.

@@ -22,6 +22,15 @@ Result<bool> apply_size(const VolumeLayout& layout, SizeRecord& record) {
   return true;
 }
 
+// Returns whether `record` has changed.
+bool apply_loss(Epoch loss_epoch, SizeRecord& record) {
+  if (loss_epoch == 0) {
+    return false;
+  }
+  record.set_last_loss_epoch(loss_epoch);
+  return true;
+}
+
 bool has_seal(const SizeRecord& record, const VolumeLayout& layout) {
   return record.sealed_volume_id() != 0 && record.sealed_volume_id() == layout.volume_id();
 }
@@ -40,18 +49,19 @@ SizeRecord decode_size_record(const std::string& metadata) {
   return record.ParseFromString(metadata) ? record : SizeRecord();
 }
 
-Result<std::optional<std::string>> update_size_record(const VolumeLayout& layout,
+Result<std::optional<std::string>> update_size_record(const VolumeLayout& layout, Epoch loss_epoch,
                                                       const std::string& recovered_metadata) {
   SizeRecord record = decode_size_record(recovered_metadata);
   if (has_seal(record, layout)) {
     return make_seal_error(record);
   }
-  ASSIGN_OR_RETURN(const bool has_changed, apply_size(layout, record));
-  return has_changed ? std::optional(record.SerializeAsString()) : std::nullopt;
+  ASSIGN_OR_RETURN(const bool has_new_size, apply_size(layout, record));
+  const bool has_new_loss = apply_loss(loss_epoch, record);
+  return has_new_size || has_new_loss ? std::optional(record.SerializeAsString()) : std::nullopt;
 }
 
 Result<std::optional<std::string>> seal_size_record(const VolumeLayout& layer, uint64_t successor_volume_id,
-                                                    bool is_takeover, const std::string& recovered_metadata) {
+                                                    Epoch loss_epoch, const std::string& recovered_metadata) {
   SizeRecord record = decode_size_record(recovered_metadata);
   RETURN_IF_ERROR(apply_size(layer, record));
   if (has_seal(record, layer)) {
@@ -62,7 +72,7 @@ Result<std::optional<std::string>> seal_size_record(const VolumeLayout& layer, u
   }
   record.set_sealed_volume_id(layer.volume_id());
   record.set_successor_volume_id(successor_volume_id);
-  record.set_is_sealed_after_takeover(is_takeover);
+  record.set_is_sealed_after_takeover(apply_loss(loss_epoch, record));
   return record.SerializeAsString();
 }
 

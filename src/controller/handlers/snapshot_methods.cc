@@ -11,8 +11,6 @@
 namespace handoff::controller {
 namespace {
 
-// A log takes about 250 bytes of a group's layout, which must fit in one message.
-constexpr size_t kMaxGroupLogCount = 8192;
 constexpr Duration kChainReleaseTimeout = 10s;
 constexpr Duration kChainReleasePollInterval = 5ms;
 
@@ -81,15 +79,16 @@ Result<> check_group_log_count(const Inventory& inventory, const Group& group) {
   for (const std::string& name : group.record.disks()) {
     log_count += list_chain_log_ids(inventory, inventory.disks.at(name).record).size();
   }
-  if (log_count >= kMaxGroupLogCount) {
+  if (log_count >= wire::kMaxGroupLogCount) {
     return make_error(ErrorCode::kLimitExceeded,
                       "the layers of vm {} have {} logs, and the limit is {}; delete some of its snapshots",
-                      group.get_name(), log_count, kMaxGroupLogCount);
+                      group.get_name(), log_count, wire::kMaxGroupLogCount);
   }
   return {};
 }
 
-// Waits for the end of a migration. Fails if the VM restarts meanwhile, which loses its unflushed writes.
+// Waits for the end of a migration. Fails if the VM restarts meanwhile, which loses its unflushed writes. The
+// seal would not show that after a takeover by a host of version 0.3.0.
 Task<Result<GroupLock>> lock_between_migrations(LeadershipTerm& term, std::shared_ptr<Group> group) {
   const uint64_t restart_count = group->record.restart_count();
   while (true) {
@@ -137,6 +136,7 @@ void add_snapshot_record(LeadershipTerm& term, const v1::CreateSnapshotRequest& 
   record.set_vm(request.vm());
   record.set_create_time_ns(term.context.get_wall_time_ns());
   record.set_command_id(attempt.get_record().status().id());
+  record.set_admission_epoch(attempt.get_record().admission_epoch());
   for (const LayerId layer_id : layer_ids) {
     const auto layer = term.inventory.edit_record(term.inventory.layers.at(layer_id));
     layer->set_is_from_snapshot(true);
@@ -177,6 +177,7 @@ Task<Result<v1::Snapshot>> create_snapshot(LeadershipTerm& term, const v1::Creat
   }
   CO_ASSIGN_OR_RETURN(const auto named, request.has_vm() ? inventory.find_vm(request.vm())
                                                          : inventory.find_disk_group(request.disk()));
+  attempt.record_admission(*named);
   CO_ASSIGN_OR_RETURN(const GroupLock group, co_await lock_between_migrations(term, named));
   CO_RETURN_IF_ERROR(
       attempt.check_unclaimed(*group, [](const std::string& scope) { return scope != kPowerButtonScope; }));

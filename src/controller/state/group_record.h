@@ -7,6 +7,9 @@
 
 namespace handoff::controller {
 
+// Command.admission_epoch for a group that could have no owner, and thus no unflushed write.
+inline constexpr uint64_t kEpochWithoutOwner = UINT64_MAX;
+
 // `host` owns the group, with the epoch and the exports of `status`.
 void record_owner(stored::Group& group, const std::string& host, const wire::GroupStatus& status);
 void record_incoming(stored::Group& group, const std::string& host, const wire::GroupStatus& status);

@@ -2,6 +2,7 @@
 
 #include "base/common/names.h"
 #include "controller/state/confirmation.h"
+#include "controller/state/group_record.h"
 #include "protocol/limits.h"
 
 namespace handoff::controller {
@@ -17,6 +18,20 @@ void erase_snapshot_of_layer(Inventory& inventory, LayerId layer_id) {
   if (const std::string name = inventory.get_references(layer_id).snapshot_name; !name.empty()) {
     inventory.erase_snapshot(name);
   }
+}
+
+// Whether `layer` belongs to a snapshot, and unflushed writes were lost between its admission and its seal.
+bool may_lack_writes(const Inventory& inventory, const stored::Group& group,
+                     const wire::VolumeLayout& layer) {
+  const auto snapshot =
+      inventory.snapshots.find(inventory.get_references(LayerId(layer.volume_id())).snapshot_name);
+  if (snapshot == inventory.snapshots.end()) {
+    return false;
+  }
+  // A host of version 0.3.0 marks a seal without an epoch.
+  const uint64_t loss_epoch =
+      layer.is_sealed_after_takeover() ? kEpochWithoutOwner - 1 : group.last_loss_epoch();
+  return loss_epoch > snapshot->second.record.admission_epoch();
 }
 
 }  // namespace
@@ -93,7 +108,11 @@ void record_sealed_positions(Inventory& inventory, const wire::GroupLayout& layo
         sealed.sealed_positions_size() != entry->second.record.volume().log_ids_size()) {
       continue;
     }
-    if (sealed.is_sealed_after_takeover()) {
+    Group& group = *inventory.groups.at(GroupId(layout.group_id()));
+    if (sealed.last_loss_epoch() > group.record.last_loss_epoch()) {
+      inventory.edit_record(group)->set_last_loss_epoch(sealed.last_loss_epoch());
+    }
+    if (may_lack_writes(inventory, group.record, sealed)) {
       erase_snapshot_of_layer(inventory, entry->first);
     }
     const auto record = inventory.edit_record(entry->second);

@@ -31,8 +31,8 @@ const Layer* find_sealing_layer(const Inventory& inventory, const stored::Disk& 
 bool is_sealing(const Inventory& inventory, const stored::Group& group);
 // Fails while is_sealing holds.
 Result<> check_is_not_sealing(const Inventory& inventory, const Group& group);
-// `layout` is that of a holder after its acquisition. An incomplete snapshot is erased if one of its layers
-// was sealed in a takeover.
+// `layout` is that of a holder after its acquisition. An incomplete snapshot is erased if unflushed writes
+// were lost between the admission of its command and the seal of one of its layers.
 void record_sealed_positions(Inventory& inventory, const wire::GroupLayout& layout);
 // For a group whose unflushed writes may be lost. The layers are still sealed later.
 void erase_incomplete_snapshots(Inventory& inventory, const stored::Group& group);

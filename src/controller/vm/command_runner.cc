@@ -6,6 +6,7 @@
 #include "base/io/combinators.h"
 #include "base/memory/checksum.h"
 #include "controller/history/audit_log.h"
+#include "controller/state/group_record.h"
 
 namespace handoff::controller {
 namespace {
@@ -88,6 +89,13 @@ void CommandAttempt::claim_transfer(const Group& group) {
 
 void CommandAttempt::claim_volume(VolumeId volume_id) {
   runner_.inventory_.edit_record(command_)->mutable_claim()->set_volume_id(volume_id);
+}
+
+void CommandAttempt::record_admission(const Group& group) {
+  if (!get_record().has_admission_epoch()) {
+    runner_.inventory_.edit_record(command_)->set_admission_epoch(
+        may_have_owner(group.record) ? group.record.epoch() : kEpochWithoutOwner);
+  }
 }
 
 void CommandAttempt::record_rollback() {
@@ -227,6 +235,7 @@ void CommandRunner::finish_command(Command& command, v1::CommandState state, Res
       record_call_end(context_, record.audit_event_id(), outcome ? nullptr : &outcome.error());
     }
     record.clear_request();
+    record.clear_admission_epoch();
     record.clear_claim();
     record.clear_requested_by();
     record.clear_audit_event_id();

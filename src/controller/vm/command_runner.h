@@ -53,6 +53,8 @@ class CommandAttempt {
   void claim_transfer(const Group& group);
   // Sets CommandClaim.volume_id. That excludes no other command.
   void claim_volume(VolumeId volume_id);
+  // Stores Command.admission_epoch, unless an earlier attempt has.
+  void record_admission(const Group& group);
   // For the batch that undoes the command's changes before its rejection: a new leader starts it anew.
   void record_rollback();
   // Fails with kPending if a later command has overridden this one, as during its wait for a lock.

@@ -137,6 +137,24 @@ TEST_F(SealTest, SealAfterADetachIsWholeForEveryLaterOwner) {
   EXPECT_EQ(read_layer(get_layer(first_host), 0).value(), 1);
 }
 
+TEST_F(SealTest, SealHasTheEpochOfAnEarlierTakeover) {
+  crash_host(first_host);
+  ASSERT_OK(acquire_group(second_host, wire::OPEN_MODE_TAKEOVER));
+  const Epoch takeover_epoch = second_host.group->get_epoch();
+  ASSERT_OK(second_host.run(second_host.group->detach_disks()));
+
+  add_sealing_layer();
+  ASSERT_OK(acquire_group(third_host));
+  EXPECT_EQ(get_layer(third_host).last_loss_epoch(), takeover_epoch);
+}
+
+TEST_F(SealTest, SealAfterADiscardingDetachmentHasALossEpoch) {
+  ASSERT_OK(first_host.run(first_host.group->detach_disks(/*has_discarded_writes=*/true)));
+  add_sealing_layer();
+  ASSERT_OK(acquire_group(second_host));
+  EXPECT_EQ(get_layer(second_host).last_loss_epoch(), second_host.group->get_epoch());
+}
+
 TEST_F(SealTest, SealAfterATakeoverIsMarkedForEveryLaterOwnerAndFencesTheOldOne) {
   add_sealing_layer();
   first_host.node.freeze();
