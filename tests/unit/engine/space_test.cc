@@ -39,6 +39,7 @@ TEST_P(EngineSpaceTest, FullPoolAcceptsEverythingExceptDataAndRecoversAfterADele
     ASSERT_OK(wait_until_durable(kOtherLogId));
   }
   ASSERT_OK(restart_engine());
+  simulation.run_for(1s);
   EXPECT_TRUE(engine->is_full());
   for (uint64_t index = 0; index < write_count; ++index) {
     ASSERT_TRUE(has_data(get_range(index), index));
@@ -49,6 +50,20 @@ TEST_P(EngineSpaceTest, FullPoolAcceptsEverythingExceptDataAndRecoversAfterADele
   EXPECT_FALSE(engine->is_full());
   EXPECT_LT(disk.get_used_bytes(), 2 * kMiB);
   EXPECT_OK(write_data(get_range(0), 1));
+}
+
+// A recovery counts the files of released segments as used, until its first checkpoint.
+TEST_P(EngineSpaceTest, RestartBesideGarbageIsNeverFull) {
+  constexpr uint64_t kRangeCount = kCapacity * 7 / 10 / kWriteSize;
+  std::mt19937_64 random(sim::get_seed());
+  for (uint64_t index = 0; index < 6 * kRangeCount; ++index) {
+    ASSERT_OK(node.run(engine->wait_for_capacity(wire::TRAFFIC_CLASS_GUEST)));
+    ASSERT_OK(write_data(get_range(index < kRangeCount ? index : random() % kRangeCount), index));
+    if (index > kRangeCount && index % 23 == 0) {
+      ASSERT_OK(restart_engine());
+      ASSERT_FALSE(engine->is_full()) << index;
+    }
+  }
 }
 
 TEST_P(EngineSpaceTest, DiscardsOnAFullPoolAreReclaimed) {

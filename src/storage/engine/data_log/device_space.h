@@ -12,6 +12,8 @@ struct DeviceSpace {
 
   Sum engine_count = 0;
   Sum used_bytes = 0;
+  // The engines that have not yet found their garbage after a recovery, and count all of it as used.
+  Sum unexamined_count = 0;
   // The garbage in the segments that garbage collection takes when space is low.
   Sum reclaimable_bytes = 0;
   // The files that engines have allocated, less what they need for the segments that they prepare in advance.

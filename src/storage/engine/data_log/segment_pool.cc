@@ -193,6 +193,8 @@ void SegmentPool::count_garbage(const Segment& segment, int64_t sign) {
 
 void SegmentPool::release_index_reserve() {
   should_release_index_reserve_ = true;
+  // The checkpoint that would find the garbage does not fit, so the device is full whatever it would find.
+  mark_as_examined();
   request_maintenance();
 }
 
@@ -223,8 +225,9 @@ uint64_t SegmentPool::get_new_segment_size() const {
 
 bool SegmentPool::is_free_space_unknown() const {
   const uint64_t configured_bytes = context_.options.capacity_bytes;
-  return get_maintenance_duration() > kMaxSpaceSampleDelay &&
-         (configured_bytes == 0 || get_capacity_bytes() < configured_bytes);
+  return context_.get_device_space().unexamined_count > 0 ||
+         (get_maintenance_duration() > kMaxSpaceSampleDelay &&
+          (configured_bytes == 0 || get_capacity_bytes() < configured_bytes));
 }
 
 bool SegmentPool::is_space_below(SpaceLevel level, int64_t pending_bytes) const {

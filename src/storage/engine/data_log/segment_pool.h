@@ -84,8 +84,11 @@ class SegmentPool {
   uint64_t get_reserve_bytes() const;
   uint64_t get_new_segment_size() const;
   // True while a stalled device delays the next sample of the file system's free space, unless the configured
-  // capacity is the limit. Other programs may have freed space since the last one.
+  // capacity is the limit. Other programs may have freed space since the last one. Also true until every
+  // engine has called mark_as_examined or release_index_reserve.
   bool is_free_space_unknown() const;
+  // Precondition: a checkpoint has released the unused segments, and garbage collection has seen the others.
+  void mark_as_examined() { unexamined_count_.set_value(0); }
   // True if the free space, less pending_bytes, is below `level`.
   bool is_space_below(SpaceLevel level, int64_t pending_bytes = 0) const;
 
@@ -137,6 +140,7 @@ class SegmentPool {
   uint64_t available_bytes_ = 0;
   uint64_t index_reserve_bytes_ = 0;
   SumTerm engine_count_{context_.get_device_space().engine_count, 1};
+  SumTerm unexamined_count_{context_.get_device_space().unexamined_count, 1};
   SumTerm used_bytes_{context_.get_device_space().used_bytes};
   SumTerm reclaimable_bytes_{context_.get_device_space().reclaimable_bytes};
   SumTerm allocated_bytes_{context_.get_device_space().allocated_bytes};

@@ -49,6 +49,10 @@ Task<Result<>> GarbageCollector::run_passes() {
       co_await engine_.progress.wait_until(poll_time);
     }
     CO_RETURN_IF_ERROR(engine_.status);
+    if (examined_checkpoint_count_ == 0 && engine_.statistics.checkpoint_count > 0) {
+      reclaiming_count_.set_value(find_victims(kMaxLiveFractionOnLowSpace, 1).empty() ? 0 : 1);
+      engine_.segments.mark_as_examined();
+    }
     // Padding can keep a pass from freeing any space.
     bool has_made_progress = true;
     for (set_pass(plan_pass()); pass_; set_pass(has_made_progress ? plan_pass() : std::nullopt)) {
