@@ -29,6 +29,8 @@ class Deployment(Cluster):
         self.command = [prefix / "bin/handoff", "--config", self.config_path]
         self.environment = {"HOME": home, "PATH": f"{prefix}/bin:{os.environ['PATH']}"}
         self.processes = {}
+        # By node name: a command that runs the node's program.
+        self.command_prefixes = {}
         # `home` can be too long for the path of a Unix socket.
         self.socket_directory = tempfile.TemporaryDirectory(prefix="handoff-", dir="/tmp")
         # Concurrent pytest workers have nearby PIDs, and therefore different networks.
@@ -71,6 +73,7 @@ class Deployment(Cluster):
             arguments = ["sh", "-ac", '. "$0"; exec etcd', config_path]
         elif get_role(name) == "host":
             arguments += ["--socket-dir", f"{self.socket_directory.name}/{name}"]
+        arguments[:0] = self.command_prefixes.get(name, [])
         with open(self.directory / f"logs/{name}.log", "a") as log:
             self.processes[name] = subprocess.Popen(arguments, stdout=log, stderr=log, env=make_environment())
 

@@ -12,6 +12,12 @@ def read_etcd_options(cluster):
     return dict(argument[2:].split("=", 1) for argument in arguments if "=" in argument)
 
 
+def build_etcdctl_command(cluster):
+    etcd = read_etcd_options(cluster)
+    return ["etcdctl", "--endpoints", etcd["advertise-client-urls"], "--cacert", etcd["trusted-ca-file"],
+            "--cert", etcd["cert-file"], "--key", etcd["key-file"]]
+
+
 def delete_etcd_data(cluster, stops_controllers=True):
     """Kills etcd and deletes its data. The next `cluster up` starts it empty."""
     nodes = cluster.get_nodes()
@@ -29,10 +35,8 @@ class EtcdBackup:
     def __init__(self, cluster, directory):
         self.cluster = cluster
         self.path = directory / f"snapshot-{uuid.uuid4()}.db"
-        self.etcd_options = etcd = read_etcd_options(cluster)
-        run_program("etcdctl", "--endpoints", etcd["advertise-client-urls"],
-                    "--cacert", etcd["trusted-ca-file"], "--cert", etcd["cert-file"],
-                    "--key", etcd["key-file"], "snapshot", "save", self.path)
+        self.etcd_options = read_etcd_options(cluster)
+        run_program(*build_etcdctl_command(cluster), "snapshot", "save", self.path)
 
     def replace_etcd_data(self, stops_controllers=True):
         """The snapshot has the election and its lease, so a running leader may keep its role."""
