@@ -14,7 +14,7 @@ A transient domain has no definition. A crash between its pivot and the next rep
 is now refused while the record has both a `handoff` disk and a copy or another writable disk.
 
 libvirt has no hook before a pivot, so a host that is lost just after a copy out could have its VM restarted elsewhere on the outdated disk.
-The host [pins the VM](domain-adoption.md) at a job's first event, but the pivot does not wait for that record. The guide waits for the controller.
+The copy waits until the host has [pinned the VM](libvirt-lock-driver.md).
 
 ## Checkpoints
 

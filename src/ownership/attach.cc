@@ -31,6 +31,7 @@ Task<Result<>> run_acquisition(Holder& holder, wire::OpenMode mode, Epoch max_ow
   StateMachine& machine = holder.get_machine();
   while (true) {
     CO_ASSIGN_OR_RETURN(Election election, co_await win_election(logs, mode, max_owner_epoch, check_request));
+    machine.inherit_pin(std::move(election.pin));
     const Result<> started =
         co_await race_tasks(holder.start_recovered_epoch(election.epoch, std::move(election.ownership_tail),
                                                          kElectionStragglerTimeout, election.is_takeover),
@@ -151,7 +152,7 @@ void OwnershipGroup::raise_read_floors(const wire::LogCheckpoints& checkpoints) 
 Task<Result<>> OwnershipGroup::reacquire_after_restart(Epoch last_epoch, wire::LogCheckpoints checkpoints,
                                                        Epoch promised_epoch) {
   CO_RETURN_IF_ERROR(holder_->get_machine().check_state<Unowned>("reacquire"));
-  restore_state({.epoch = last_epoch, .is_pinned = is_pinned()}, checkpoints, promised_epoch);
+  restore_state({.epoch = last_epoch}, checkpoints, promised_epoch);
   co_return co_await reacquire_restored(promised_epoch);
 }
 

@@ -237,7 +237,8 @@ Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::
         co_await sleep_until(lease_end_time);
         CO_RETURN_IF_ERROR(check_request ? check_request() : Result<>());
         co_return Election{fence.epoch, std::move(*recovery.tail),
-                           has_lost_writes(recovery.poll) && is_guard_enabled("takeover_mark")};
+                           has_lost_writes(recovery.poll) && is_guard_enabled("takeover_mark"),
+                           decode_pin(decode_ownership_record(recovery.poll.find_most_advanced()->state))};
       }
       failure = Failure(recovery.tail.error());
       observed_epoch = fence.epoch;

@@ -39,6 +39,7 @@ struct Election {
   replication::LogTail ownership_tail;
   // The previous owner has not detached, or has discarded its unflushed writes.
   bool is_takeover = false;
+  wire::DomainPin pin;
 };
 
 // Returns once a quorum of the ownership log, logs[0], has promised a new epoch and all earlier leases have

@@ -113,13 +113,11 @@ void Holder::start_serving() {
   if (pin_commit_ && pin_commit_->is_ready()) {
     pin_commit_.reset();
   }
-  set_pinned(machine_.is_pinned());
+  set_pin(machine_.get_pin());
 }
 
-void Holder::set_pinned(bool is_pinned) {
-  const auto record = machine_.set_pinned(is_pinned);
-  restart_observer_();
-  if (record) {
+void Holder::set_pin(wire::DomainPin pin) {
+  if (const auto record = machine_.set_pin(std::move(pin))) {
     pin_commit_ = logs_.get_ownership_log().append_metadata(record->SerializeAsString());
   }
 }

@@ -39,7 +39,7 @@ class Holder {
   // Enters Owned, and appends the pin if it has changed since the last record.
   void start_serving();
   // See OwnershipGroup.
-  void set_pinned(bool is_pinned);
+  void set_pin(wire::DomainPin pin);
   Task<Result<>> wait_for_pin_commit() const;
   // Sends the heartbeats for LogLeader::is_lease_confirmed. Their answers end wait_for_change.
   void request_lease_confirmation(uint64_t sequence);

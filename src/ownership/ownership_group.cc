@@ -106,11 +106,11 @@ void OwnershipGroup::raise_epoch(Epoch min_epoch) {
   }
 }
 
-void OwnershipGroup::set_pinned(bool is_pinned) { holder_->set_pinned(is_pinned); }
+void OwnershipGroup::set_pin(wire::DomainPin pin) { holder_->set_pin(std::move(pin)); }
 
 Task<Result<>> OwnershipGroup::wait_for_pin_commit() const { return holder_->wait_for_pin_commit(); }
 
-bool OwnershipGroup::is_pinned() const { return holder_->get_machine().is_pinned(); }
+const wire::DomainPin& OwnershipGroup::get_pin() const { return holder_->get_machine().get_pin(); }
 
 bool OwnershipGroup::can_serve() const {
   if (const Interruption* interruption = holder_->get_machine().find_interruption()) {

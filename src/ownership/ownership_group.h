@@ -91,11 +91,11 @@ class OwnershipGroup {
   // Applies that group's last checkpoints. get_layout then has them as the positions of the sealing layers.
   void raise_read_floors(const wire::LogCheckpoints& checkpoints);
 
-  // Sets OwnershipRecord.is_pinned in all later records. An owner also appends one, if its last record
-  // differs.
-  void set_pinned(bool is_pinned);
-  bool is_pinned() const;
-  // Returns when a record with the value of is_pinned() has committed. Fails unless the group is served.
+  // Sets the pin of all later records. An owner also appends one, if its last record differs. Without a call,
+  // an acquisition keeps the pin of the log's last record.
+  void set_pin(wire::DomainPin pin);
+  const wire::DomainPin& get_pin() const;
+  // Returns when a record with the value of get_pin() has committed. Fails unless the group is served.
   Task<Result<>> wait_for_pin_commit() const;
 
   Source& get_source() { return source_; }

@@ -239,6 +239,7 @@ Task<> Reacquisition::recover_ownership(Fence fence) {
     }
     const auto unconfirmed_vote = std::ranges::find_if(poll.votes, is_unconfirmed);
     if (tail && unconfirmed_vote == poll.votes.end()) {
+      machine_.inherit_pin(decode_pin(decode_ownership_record(poll.find_most_advanced()->state)));
       co_return co_await commit_reacquisition(fence.epoch, std::move(*tail));
     }
     record_fenced_replicas(poll);

@@ -20,7 +20,6 @@ struct RestartState {
   RestartPhase phase = RestartPhase::kOwned;
   // Of the last ownership record that may have been sent.
   Epoch epoch;
-  bool is_pinned = false;
   // The handoff that gave the group to this host, or 0.
   MigrationId incoming_migration_id;
   // 0 unless the phase is that of a source.

@@ -33,6 +33,13 @@ wire::OwnershipRecord decode_ownership_record(const wire::ReplicaState& replica)
   return record;
 }
 
+wire::DomainPin decode_pin(const wire::OwnershipRecord& record) {
+  const bool is_legacy = record.is_pinned() && record.pinned_host().empty();
+  return {.host_name = is_legacy ? record.host_name() : record.pinned_host(),
+          .is_exclusive = record.is_pinned(),
+          .disk_digest = record.disk_digest()};
+}
+
 template <typename... PreviousStates>
 void StateMachine::transition_from(State next_state) {
   HANDOFF_CHECK((is_in<PreviousStates...>()),
@@ -50,7 +57,6 @@ void StateMachine::repeat_election() { transition_from<Acquiring>(Electing{}); }
 
 void StateMachine::start_restart(const RestartState& previous) {
   epoch_ = previous.epoch;
-  is_pinned_ = previous.is_pinned;
   incoming_migration_id_ = previous.incoming_migration_id;
   if (!previous.has_released()) {
     transition_from<Unowned>(Restarting{.is_resuming = previous.phase == RestartPhase::kResuming});
@@ -71,7 +77,6 @@ std::optional<RestartState> StateMachine::get_restart_state() const {
   RestartState state{
       .phase = is_incoming_handoff_undecided() ? RestartPhase::kResuming : RestartPhase::kOwned,
       .epoch = epoch_,
-      .is_pinned = is_pinned_,
       .incoming_migration_id = incoming_migration_id_};
   if (const OutgoingHandoff* handoff = find_outgoing_handoff()) {
     // In the order of OutgoingHandoff::Status.
@@ -262,12 +267,18 @@ Error StateMachine::make_state_error(std::string_view operation) const {
                                                       operation, get_state_name(state_), group_id_, epoch_)};
 }
 
-std::optional<wire::OwnershipRecord> StateMachine::set_pinned(bool is_pinned) {
-  is_pinned_ = is_pinned;
-  if (!is_in<Owned>() || is_last_record_pinned_ == is_pinned) {
+std::optional<wire::OwnershipRecord> StateMachine::set_pin(wire::DomainPin pin) {
+  pin_ = std::move(pin);
+  if (!is_in<Owned>() || last_record_pin_ == pin_) {
     return std::nullopt;
   }
   return create_record(wire::OWNERSHIP_STATE_OWNED);
+}
+
+void StateMachine::inherit_pin(wire::DomainPin pin) {
+  if (pin_.host_name.empty()) {
+    pin_ = std::move(pin);
+  }
 }
 
 wire::OwnershipRecord StateMachine::create_record(wire::OwnershipState record_state) {
@@ -276,8 +287,10 @@ wire::OwnershipRecord StateMachine::create_record(wire::OwnershipState record_st
   record.set_host_name(host_name_);
   record.set_epoch(epoch_);
   record.set_migration_id(incoming_migration_id_);
-  record.set_is_pinned(is_pinned_);
-  is_last_record_pinned_ = is_pinned_;
+  record.set_is_pinned(pin_.is_exclusive);
+  record.set_pinned_host(pin_.host_name);
+  record.set_disk_digest(pin_.disk_digest);
+  last_record_pin_ = pin_;
   return record;
 }
 

@@ -14,6 +14,7 @@
 #include "base/common/identifiers.h"
 #include "base/common/result.h"
 #include "ownership/restart_state.h"
+#include "protocol/domain_pin.h"
 #include "protocol/ownership.pb.h"
 #include "protocol/storage.pb.h"
 
@@ -28,6 +29,7 @@ using FinalPositions = google::protobuf::RepeatedPtrField<wire::FinalPosition>;
 
 // An empty log is detached. A value that cannot be parsed counts as owned, which is the safe assumption.
 wire::OwnershipRecord decode_ownership_record(const wire::ReplicaState& replica);
+wire::DomainPin decode_pin(const wire::OwnershipRecord& record);
 
 struct OutgoingHandoff {
   enum Status {
@@ -159,9 +161,11 @@ class StateMachine {
   // Returns nullopt if a next process must not continue this ownership.
   std::optional<RestartState> get_restart_state() const;
 
-  bool is_pinned() const { return is_pinned_; }
+  const wire::DomainPin& get_pin() const { return pin_; }
   // Returns a record to append, if this is the owner and its last record has another value.
-  std::optional<wire::OwnershipRecord> set_pinned(bool is_pinned);
+  std::optional<wire::OwnershipRecord> set_pin(wire::DomainPin pin);
+  // Adopts the pin of the recovered log's last record, unless this holder has one.
+  void inherit_pin(wire::DomainPin pin);
 
   // The transitions. One from a state that does not allow it terminates the process. The driver must append
   // a returned record to the ownership log.
@@ -210,8 +214,8 @@ class StateMachine {
   const GroupId group_id_;
   const std::function<void()> on_transition_;
   State state_;
-  bool is_pinned_ = false;
-  bool is_last_record_pinned_ = false;
+  wire::DomainPin pin_;
+  wire::DomainPin last_record_pin_;
   Epoch epoch_;
   // The handoff that gave the group to this holder, or 0.
   MigrationId incoming_migration_id_;

@@ -235,7 +235,8 @@ Json encode_message(const Message& message) {
   } else if (dynamic_cast<const wire::LogLayout*>(&message) != nullptr) {
     object.erase("label");
   } else if (dynamic_cast<const wire::LibvirtDomain*>(&message) != nullptr) {
-    for (const char* key : {"xml", "live_xml", "nvram", "nvram_size", "nvram_crc32c", "digest"}) {
+    for (const char* key :
+         {"xml", "live_xml", "nvram", "nvram_size", "nvram_crc32c", "digest", "disk_digest"}) {
       object.erase(key);
     }
   } else if (const auto* spec = dynamic_cast<const wire::VmSpec*>(&message)) {

@@ -191,6 +191,9 @@ Task<Result<wire::Empty>> detach_vm_disk(LeadershipTerm& term, const v1::VmDiskR
   }
   // No request of an earlier attempt can change the definition of a VM that has stopped.
   if (!group->record.has_owner()) {
+    if (!is_externally_managed(group->record)) {
+      CO_RETURN_IF_ERROR(co_await term.groups.check_disk_graph(*group, /*timeout=*/0s));
+    }
     CO_RETURN_IF_ERROR(check_not_in_definition(*group, request.disk()));
   }
   claim_disk(attempt, *group, request.disk());

@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kChainReleaseTimeout = 10s;
 constexpr Duration kChainReleasePollInterval = 5ms;
+constexpr Duration kDiskGraphTimeout = 5s;
 
 uint64_t count_clones(const Inventory& inventory, const Layer& layer) {
   return std::ranges::count_if(
@@ -181,6 +182,9 @@ Task<Result<v1::Snapshot>> create_snapshot(LeadershipTerm& term, const v1::Creat
   CO_ASSIGN_OR_RETURN(const GroupLock group, co_await lock_between_migrations(term, named));
   CO_RETURN_IF_ERROR(
       attempt.check_unclaimed(*group, [](const std::string& scope) { return scope != kPowerButtonScope; }));
+  if (request.has_vm()) {
+    CO_RETURN_IF_ERROR(co_await term.groups.check_disk_graph(*group, kDiskGraphTimeout));
+  }
   CO_ASSIGN_OR_RETURN(const std::vector<std::string> disk_names, select_disks(*group, request));
   CO_RETURN_IF_ERROR(check_servers_have_space(inventory, disk_names));
   CO_RETURN_IF_ERROR(check_group_log_count(inventory, *group));

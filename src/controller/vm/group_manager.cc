@@ -9,6 +9,7 @@
 #include "controller/state/layer_chain.h"
 #include "controller/state/layouts.h"
 #include "controller/state/vm_crashes.h"
+#include "protocol/domain_blockers.h"
 #include "protocol/enum_names.h"
 
 namespace handoff::controller {
@@ -20,7 +21,7 @@ constexpr Duration kCloseTimeout = 2min;
 constexpr Duration kReacquisitionTimeout = 10s;
 constexpr Duration kReacquisitionPollInterval = 50ms;
 constexpr size_t kMaxStartHostCount = 3;
-constexpr size_t kMaxDomainSpecSize = 256 * kKiB;
+constexpr size_t kMaxDomainSpecSize = wire::kMaxDomainContentsSize + 64 * kKiB;
 
 struct Observation {
   std::string host_name;
@@ -356,12 +357,6 @@ Task<Result<wire::GroupStatus>> GroupManager::send_open(Group& group, std::strin
                          "cannot finish deleting the ownership log of {} {}: {}", group.get_kind(),
                          group.get_name(), deletion.error().message);
   }
-  // A pin protects against the recorded definition, from which an externally managed VM never boots.
-  if (group.record.vm().qemu().has_domain() && !is_externally_managed(group.record)) {
-    if (const Result<> check = co_await authority_.check_pin(group, host_name); !check) {
-      co_return make_error(ErrorCode::kFailedPrecondition, "{}", check.error().message);
-    }
-  }
   wire::OpenGroupRequest request;
   if (mode != wire::OPEN_MODE_INCOMING) {
     const Result<Epoch> owner_epoch = co_await authority_.read_owner_epoch(group);
@@ -618,7 +613,9 @@ Task<Result<>> GroupManager::start_vm(Group& group, std::string host_name, Start
     if (group.record.needs_restart() && (group.record.has_owner() || group.record.is_abandoned())) {
       count_vm_crash(inventory_, group);
     }
-    CO_ASSIGN_OR_RETURN(group.boot_host, host_name.empty() ? select_start_host(group, cause) : host_name);
+    CO_ASSIGN_OR_RETURN(const std::string required_host, co_await apply_pin(group, host_name));
+    CO_ASSIGN_OR_RETURN(group.boot_host,
+                        required_host.empty() ? select_start_host(group, cause) : required_host);
     if (failures.contains(group.boot_host)) {
       co_return Failure(failures.at(group.boot_host));
     }

@@ -85,6 +85,9 @@ class GroupManager {
 
   // Reads an adopted domain from the libvirt of host_name.
   Task<Result<wire::InspectDomainResponse>> inspect_domain(const Group& group, std::string host_name);
+  // Fails unless the recorded definition of an adopted domain has the images that its guest has last written
+  // to. It waits up to `timeout` for a running domain's change to be recorded.
+  Task<Result<>> check_disk_graph(Group& group, Duration timeout);
   // Stores the definition and the size that a host has reported.
   Result<> record_domain(Group& group, const wire::VmSpec& reported);
 
@@ -134,6 +137,10 @@ class GroupManager {
   Task<bool> may_have_ended_owner(Group& group);
   Task<Result<>> fetch_domain(Group& group);
   Task<Result<>> fetch_stopped_domain(Group& group);
+  // In group_manager_pin.cc, like check_disk_graph.
+  Task<Result<wire::DomainPin>> refresh_pin(Group& group);
+  // Returns the host that must boot the VM: requested_host, which may be empty, or that of its pin.
+  Task<Result<std::string>> apply_pin(Group& group, std::string requested_host);
   Task<Result<>> fetch_moved_definition(Group& group, std::string host_name);
   Task<Result<wire::GroupStatus>> send_open(Group& group, std::string host_name, wire::OpenMode mode,
                                             std::optional<AttachmentId> libvirt_attachment_id);

@@ -137,15 +137,9 @@ Task<Result<>> OwnershipAuthority::check_takeover(Group& group, wire::OpenMode m
   co_return {};
 }
 
-Task<Result<>> OwnershipAuthority::check_pin(Group& group, std::string host_name) {
+Task<Result<wire::DomainPin>> OwnershipAuthority::read_pin(Group& group) {
   CO_ASSIGN_OR_RETURN(const LeaseState leases, co_await probe_leases(group));
-  if (leases.is_pinned && leases.owner_name != host_name) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "vm {} may have written to a file on host {}; wait for that host, or stop and start "
-                         "the VM to abandon those writes",
-                         group.get_name(), sanitize_reason(leases.owner_name));
-  }
-  co_return {};
+  co_return leases.pin;
 }
 
 // One heartbeat renews all leases of a holder, so a lease can stay live after the holder has dropped `group`.
@@ -274,13 +268,17 @@ Task<Result<wire::OpenMode>> OwnershipAuthority::select_detachment_mode(Group& g
   co_return mode;
 }
 
-Task<Result<>> OwnershipAuthority::force_detachment(Group& group, GracePeriods grace_periods) {
+Task<Result<>> OwnershipAuthority::force_detachment(Group& group, GracePeriods grace_periods,
+                                                    std::optional<wire::DomainPin> pin) {
   if (group.record.has_unanswered_open() && !has_outstanding_open(group.record)) {
     // The open of a controller of version 0.2 may lack max_owner_epoch, and be valid until then.
     co_await sleep_until(term_start_time_ + wire::kCommandLifetime);
   }
   CO_ASSIGN_OR_RETURN(const wire::OpenMode mode, co_await select_detachment_mode(group, grace_periods));
   CO_ASSIGN_OR_RETURN(const auto ownership, co_await acquire_group(group, mode));
+  if (pin) {
+    ownership->set_pin(std::move(*pin));
+  }
   const Epoch epoch = ownership->get_epoch();
   CO_RETURN_IF_ERROR(co_await run_with_timeout(ownership->detach_disks(), kStorageTimeout, "detachment"));
   if (mode != wire::OPEN_MODE_ACQUIRE && (group.record.has_owner() || group.record.is_abandoned())) {

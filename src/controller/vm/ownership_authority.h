@@ -59,8 +59,10 @@ class OwnershipAuthority {
 
   // Returns the mode with which force_detachment would acquire the group, or why it may not do so yet.
   Task<Result<wire::OpenMode>> select_detachment_mode(Group& group, GracePeriods grace_periods);
-  // Detaches the group in place of an owner that has crashed, which also recovers its logs.
-  Task<Result<>> force_detachment(Group& group, GracePeriods grace_periods = GracePeriods::kApply);
+  // Detaches the group in place of an owner that has crashed, which also recovers its logs. It keeps the
+  // pin, unless it gets another.
+  Task<Result<>> force_detachment(Group& group, GracePeriods grace_periods = GracePeriods::kApply,
+                                  std::optional<wire::DomainPin> pin = std::nullopt);
 
   OwnershipReader& get_reader() { return reader_; }
   KnownEnds& get_known_ends() { return logs_.get_known_ends(); }
@@ -69,8 +71,7 @@ class OwnershipAuthority {
   // another one. Fails if the group has a live owner.
   Task<Result<>> delete_ownership_log(Group& group);
 
-  // Fails if the last owner has pinned the VM to a host other than host_name.
-  Task<Result<>> check_pin(Group& group, std::string host_name);
+  Task<Result<wire::DomainPin>> read_pin(Group& group);
 
  private:
   Task<Result<>> check_disks_are_lost(const Group& group, Error probe_error);

@@ -2,6 +2,7 @@
 
 #include "base/io/combinators.h"
 #include "controller/state/layouts.h"
+#include "ownership/state_machine.h"
 
 namespace handoff::controller {
 
@@ -15,7 +16,7 @@ LeaseState OwnershipReader::parse_leases(LogId log_id, const repair::ReplicaRepl
       wire::OwnershipRecord ownership;
       leases.is_detached =
           ownership.ParseFromString(state.metadata()) && ownership.state() == wire::OWNERSHIP_STATE_DETACHED;
-      leases.is_pinned = ownership.is_pinned();
+      leases.pin = ownership::decode_pin(ownership);
       leases.owner_name = ownership.host_name();
     }
     if (state.previous_leases_remaining_ns() > 0) {

@@ -1,17 +1,18 @@
 #pragma once
 
 #include "controller/storage/log_manager.h"
+#include "protocol/domain_pin.h"
 
 namespace handoff::controller {
 
 // What the replicas of an ownership log show.
 struct LeaseState {
   bool is_detached = false;
-  bool is_pinned = false;
   bool is_expired_at_quorum = false;
   Epoch promised_epoch;
   Epoch owner_epoch;
   std::string owner_name;
+  wire::DomainPin pin;
   // The holder incarnations of the live leases, by host name. An empty name stands for an unknown holder.
   std::map<std::string, std::set<Incarnation>> holders;
 };

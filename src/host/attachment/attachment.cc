@@ -119,7 +119,7 @@ Result<ownership::RestartState> Attachment::restore_disks() {
 }
 
 void Attachment::replace_disks(std::shared_ptr<DiskSet> disks, Epoch promised_epoch) {
-  disks->get_ownership().set_pinned(get_ownership().is_pinned());
+  disks->get_ownership().set_pin(get_ownership().get_pin());
   disks->inherit_state(get_disks(), promised_epoch);
   const std::shared_ptr<DiskSet> previous_disks = access_.replace_disks(std::move(disks));
   layout_observer_();
@@ -249,7 +249,6 @@ Task<Result<>> Attachment::create_vm(wire::VmSpec spec, Factory create) {
                          spec.name());
   }
   vm_spec_ = spec;
-  get_ownership().set_pinned(get_ownership().is_pinned() || !spec.qemu().domain().blockers().empty());
   nbd::Server* const server = &environment_.nbd_server;
   VmConfig config{.spec = std::move(spec),
                   .disks = exports_,
@@ -261,7 +260,9 @@ Task<Result<>> Attachment::create_vm(wire::VmSpec spec, Factory create) {
                   .set_write_through = std::bind_front(&AccessControl::set_write_through, &access_),
                   .close_connections = std::bind_front(&nbd::Server::close_connections, server),
                   .refuse_connections = std::bind_front(&nbd::Server::refuse_connections, server),
-                  .set_pinned = [this](bool is_pinned) { get_ownership().set_pinned(is_pinned); },
+                  .inherited_pin = get_ownership().get_pin(),
+                  .set_pin = [this](wire::DomainPin pin) { get_ownership().set_pin(std::move(pin)); },
+                  .wait_for_pin_commit = [this] { return get_ownership().wait_for_pin_commit(); },
                   .interrupt_writes = [this] { fail_requests(RequestKind::kWrite); },
                   .suspend_rate_limits = std::bind_front(&AccessControl::suspend_rate_limits, &access_),
                   .export_binding = {environment_.socket_path, attachment_id_}};
@@ -283,6 +284,7 @@ Task<Result<>> Attachment::resize_guest_disk(std::string disk_name) {
 
 Task<Result<>> Attachment::boot_vm(wire::VmSpec spec,
                                    std::optional<hypervisor::ExternalStart> external_start) {
+  is_first_resume_expected_ = true;
   return create_vm(std::move(spec), [start = std::move(external_start)](Hypervisor& driver, VmConfig config) {
     config.external_start = start;
     return driver.boot_vm(std::move(config));

@@ -73,6 +73,9 @@ class Attachment {
   Task<Result<>> create_incoming_vm(wire::VmSpec spec,
                                     std::optional<hypervisor::ExternalStart> external_start);
   Task<Result<>> adopt_vm(wire::VmSpec spec, std::string detached_state);
+  // libvirt's lock driver cannot tell the first resume of a process from a change. True for its first call
+  // during boot_vm, which needs no pin: if that was a change, the guest does not run before a second call.
+  bool consume_first_resume() { return !vm_ && std::exchange(is_first_resume_expected_, false); }
   // See VirtualMachine::resize_disk. Precondition: the group has a VM.
   Task<Result<>> resize_guest_disk(std::string disk_name);
   // Precondition: no call on the VM is in progress.
@@ -115,6 +118,7 @@ class Attachment {
   std::map<std::string, ExportDevices> devices_;
   std::function<void()> layout_observer_ = [] {};
   Duration incoming_pause_{};
+  bool is_first_resume_expected_ = false;
   std::optional<wire::VmSpec> vm_spec_;
   std::unique_ptr<hypervisor::VirtualMachine> vm_;
 };

@@ -69,7 +69,6 @@ OwnershipPublisher::OwnershipPublisher(cache::RecoveredGroup& recovered, ownersh
   const cache::GroupState& state = recovered.state;
   ownership.restore_state({.phase = static_cast<ownership::RestartPhase>(state.phase),
                            .epoch = Epoch(state.epoch),
-                           .is_pinned = state.is_pinned != 0,
                            .incoming_migration_id = MigrationId(state.incoming_migration_id),
                            .outgoing_migration_id = MigrationId(state.outgoing_migration_id)},
                           checkpoints);
@@ -132,7 +131,6 @@ void OwnershipPublisher::publish_state(const ownership::RestartState& state) {
                         .disk_count = log_counts_.size(),
                         .phase = static_cast<uint64_t>(state.phase),
                         .epoch = state.epoch,
-                        .is_pinned = state.is_pinned ? 1U : 0U,
                         .incoming_migration_id = state.incoming_migration_id,
                         .outgoing_migration_id = state.outgoing_migration_id});
 }

@@ -78,12 +78,13 @@ Result<> run_start_hook(const std::string& socket_path, std::string_view operati
 Result<> run_hook(const std::string& socket_path, const std::string& domain_name,
                   std::string_view operation) {
   // The lock driver sends these two operations, without any XML.
-  if (operation == "pin") {
-    return call_host(socket_path, [&](HookClient& client) { return client.pin_vm(domain_name); });
-  }
-  if (operation == "supervise") {
-    return run_start_hook(socket_path, operation, load_status(domain_name).child("domstatus").child("domain"),
-                          "");
+  if (operation == "pin" || operation == "supervise") {
+    const pugi::xml_document status = load_status(domain_name);
+    const pugi::xml_node domain = status.child("domstatus").child("domain");
+    const std::string vm_name = domain.select_node(kMarkerPath).node().attribute("name").value();
+    return operation == "pin"
+               ? call_host(socket_path, [&](HookClient& client) { return client.pin_vm(vm_name); })
+               : run_start_hook(socket_path, operation, domain, "");
   }
   const std::string xml(std::istreambuf_iterator<char>(std::cin), {});
   if (operation != "migrate" && operation != "start" && operation != "started" && operation != "release") {

@@ -15,6 +15,7 @@
 #include "base/io/sync.h"
 #include "host/hypervisor/memory_link.h"
 #include "host/hypervisor/run_deadline.h"
+#include "protocol/domain_pin.h"
 #include "protocol/host.pb.h"
 #include "protocol/memory.pb.h"
 
@@ -83,8 +84,11 @@ struct VmConfig {
   std::function<void(const std::string& export_name)> close_connections;
   // Affects only new connections, and is permanent.
   std::function<void(const std::string& export_name)> refuse_connections;
-  // While true, no other host boots the VM, even if the controller has not heard of the cause.
-  std::function<void(bool)> set_pinned;
+  // For boot_vm: the pin that the acquisition has inherited.
+  wire::DomainPin inherited_pin;
+  // See OwnershipGroup.
+  std::function<void(wire::DomainPin)> set_pin;
+  std::function<Task<Result<>>()> wait_for_pin_commit;
   // Present if libvirt starts the process.
   std::optional<ExternalStart> external_start;
   // Like interrupt_requests, for a hypervisor that would report a failed read to the guest. Reads continue.
@@ -124,6 +128,8 @@ struct PrecopyOptions {
   // For a driver that chooses the time of the stop, and whose pause includes an I/O stall that runs into it:
   // ends the stalls that the disks' rate limits cause. Returns false if they delay no reply.
   std::function<bool()> release_oldest_limited_replies = [] { return false; };
+  // Set by a driver for itself. A failure ends the copy before the pass that inactivates the disks' images.
+  std::function<Result<>()> check_final_pass = [] { return Result<>(); };
 };
 
 struct VmExit {
@@ -217,9 +223,9 @@ class VirtualMachine {
   virtual Task<Result<wire::ChangeDomainResponse>> change_domain(wire::ChangeDomainRequest /*request*/) {
     co_return make_error(ErrorCode::kFailedPrecondition, "the VM is not an adopted libvirt domain");
   }
-  // The hypervisor is about to give the guest an image outside handoff. Sets the pin, and keeps it until the
-  // result of that change is known.
-  virtual void pin_until_change_ends() {}
+  // The hypervisor is about to give the guest another image. Sets the pin, keeps it until the result of that
+  // change is known, and aborts an outgoing handoff. After a failure, the change must not happen.
+  virtual Result<> pin_until_change_ends() { return {}; }
   // libvirt is starting the domain again, and answers no call meanwhile. If the process has ended,
   // wait_for_exit no longer waits for the cause.
   virtual void handle_next_start() {}

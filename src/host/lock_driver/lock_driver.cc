@@ -15,7 +15,6 @@
 #include <pugixml.hpp>
 #include <span>
 #include <string>
-#include <vector>
 
 // NOLINTNEXTLINE(readability-identifier-naming)
 extern "C" void virReportErrorHelper(int domain, int code, const char* file, const char* function,
@@ -40,7 +39,9 @@ struct Parameter {
 
 struct Request {
   std::string domain_name;
-  std::vector<std::string> writable_paths;
+  // Of the local images. libvirt names no network image, such as a handoff disk.
+  size_t image_count = 0;
+  size_t read_only_count = 0;
 };
 
 struct Manager {
@@ -54,16 +55,35 @@ int report_error(const std::string& message) {
   return -1;
 }
 
-// libvirt also acquires at the first resume of a process, with the images that the domain already has. It
-// names no network image, so a snapshot is recognized by its job.
+// libvirt also acquires at the first resume of a process. Outside its jobs, only the host can recognize that.
 bool needs_pin(const Request& request, const pugi::xml_document& status) {
-  const pugi::xpath_node_set used_paths = status.select_nodes("//disk//source/@*");
-  const auto is_used = [&](const std::string& path) {
-    return std::ranges::any_of(used_paths,
-                               [&](const auto& used) { return used.attribute().value() == path; });
-  };
-  return status.select_node("/domstatus/job[@async='snapshot']") ||
-         !std::ranges::all_of(request.writable_paths, is_used);
+  const std::string_view job = status.select_node("/domstatus/job/@async").attribute().value();
+  const bool is_read_only = request.image_count != 0 && request.read_only_count == request.image_count;
+  return job != "start" && !job.starts_with("migration") && !is_read_only;
+}
+
+// An adopted domain's export is DISK.0.ATTACHMENT_ID, and a definition may have only DISK.
+std::string_view get_disk_name(std::string_view export_name) {
+  constexpr size_t kSuffixSize = 19;
+  const size_t size = export_name.size() - std::min(export_name.size(), kSuffixSize);
+  return export_name.substr(size).starts_with(".0.") ? export_name.substr(0, size) : export_name;
+}
+
+// A snapshot updates the persistent definition only where that has the running guest's export. After a
+// migration or an edit it has another export of the same disk, until handoff-host has read it.
+bool is_definition_unbound(const Request& request, const pugi::xml_document& status) {
+  pugi::xml_document definition;
+  definition.load_file(("/etc/libvirt/qemu/" + request.domain_name + ".xml").c_str());
+  for (const pugi::xpath_node& live : status.select_nodes("//disk/source[@protocol='nbd']/@name")) {
+    for (const pugi::xpath_node& next : definition.select_nodes("//disk/source[@protocol='nbd']/@name")) {
+      const std::string_view live_name = live.attribute().value();
+      const std::string_view next_name = next.attribute().value();
+      if (live_name != next_name && get_disk_name(live_name) == get_disk_name(next_name)) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 bool run_hook(std::string domain_name, std::string operation) {
@@ -92,10 +112,11 @@ int create_request(Manager* manager, unsigned /*object_type*/, size_t parameter_
   return 0;
 }
 
-int add_resource(Manager* manager, unsigned resource_type, const char* path, size_t /*parameter_count*/,
+int add_resource(Manager* manager, unsigned resource_type, const char* /*path*/, size_t /*parameter_count*/,
                  const Parameter* /*parameters*/, unsigned flags) {
-  if (resource_type == kDiskResource && (flags & kReadOnlyResource) == 0) {
-    manager->request->writable_paths.emplace_back(path);
+  if (resource_type == kDiskResource) {
+    ++manager->request->image_count;
+    manager->request->read_only_count += (flags & kReadOnlyResource) != 0 ? 1 : 0;
   }
   return 0;
 }
@@ -118,12 +139,19 @@ int acquire_resources(Manager* manager, const char* state, unsigned flags, int /
                : report_error("handoff-host does not supervise domain " + request.domain_name +
                               ", so its guest must not run; libvirtd's log has the cause");
   }
-  if (marker.empty() || !needs_pin(request, status) || run_hook(request.domain_name, "pin")) {
+  if (marker.empty() || !needs_pin(request, status)) {
     return 0;
   }
-  return report_error(
-      "handoff-host did not pin domain " + request.domain_name +
-      " to this host, so it cannot get an image outside handoff; libvirtd's log has the cause");
+  if (!run_hook(request.domain_name, "pin")) {
+    return report_error("handoff-host did not pin domain " + request.domain_name +
+                        " to this host, so it cannot get another image; libvirtd's log has the cause");
+  }
+  if (status.select_node("/domstatus/job[@async='snapshot']") != nullptr &&
+      is_definition_unbound(request, status)) {
+    return report_error("handoff-host has not yet updated the definition of domain " + request.domain_name +
+                        ", which would miss the snapshot; repeat the command");
+  }
+  return 0;
 }
 
 // libvirt asks for a state only when it pauses the guest, and frees it.

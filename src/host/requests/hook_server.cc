@@ -10,6 +10,7 @@ constexpr Duration kControllerTimeout = 5s;
 constexpr Duration kAcceptanceTimeout = 200ms;
 constexpr Duration kPreparePollInterval = 5ms;
 constexpr Duration kPinTimeout = 10s;
+constexpr Duration kPinRetryInterval = 10ms;
 
 // Returns an empty string if the migration has not accepted the definition within kAcceptanceTimeout, and
 // kNotFound if it has not reached this host by then, or has ended.
@@ -52,15 +53,32 @@ Task<Result<bool>> attach_process(wire::AttachVmRequest request, HostShard& shar
   co_return false;
 }
 
-// Returns whether this shard runs the VM.
-Task<Result<bool>> commit_pin(std::string vm_name, HostShard& shard) {
+HostedGroup* find_vm_group(const std::string& vm_name, HostShard& shard) {
   for (const auto& [group_id, group] : shard.groups.get_groups()) {
-    const auto& attachment = group->get_attachment();
-    if (attachment.get_vm() != nullptr && attachment.get_vm_spec()->name() == vm_name) {
-      attachment.get_vm()->pin_until_change_ends();
-      CO_RETURN_IF_ERROR(co_await run_with_timeout(attachment.get_ownership().wait_for_pin_commit(),
-                                                   kPinTimeout, "the commit of the pin"));
+    if (const auto& spec = group->get_attachment().get_vm_spec(); spec && spec->name() == vm_name) {
+      return group.get();
+    }
+  }
+  return nullptr;
+}
+
+// Returns whether this shard has the VM. It retries while the group is reacquired, as for a snapshot.
+Task<Result<bool>> commit_pin(std::string vm_name, HostShard& shard) {
+  for (; HostedGroup* group = find_vm_group(vm_name, shard); co_await sleep_for(kPinRetryInterval)) {
+    attachment::Attachment& attachment = group->get_attachment();
+    if (auto* incoming = group->get_incoming(); incoming != nullptr && !incoming->has_started_acquiring()) {
+      const Error cause{ErrorCode::kFailedPrecondition, "a client of libvirt used the incoming domain"};
+      incoming->request_abort(cause);
+      co_return Failure(cause);
+    }
+    if (attachment.consume_first_resume()) {
       co_return true;
+    }
+    if (attachment.get_vm() != nullptr) {
+      CO_RETURN_IF_ERROR(attachment.get_vm()->pin_until_change_ends());
+      if (co_await attachment.get_ownership().wait_for_pin_commit()) {
+        co_return true;
+      }
     }
   }
   co_return false;
@@ -193,7 +211,11 @@ Task<Result<rpc::Reply<wire::Empty>>> HookServer::attach_vm(rpc::Call<wire::Atta
 Task<Result<rpc::Reply<wire::Empty>>> HookServer::pin_vm(rpc::Call<wire::PinVmRequest> call) {
   const std::string& vm_name = call.message.vm_name();
   return wait_for_owning_shard(
-      shards_.call_all(runtime_, std::bind_front(commit_pin, vm_name)),
+      shards_.call_all(runtime_,
+                       [vm_name](HostShard& shard) {
+                         return run_with_timeout(commit_pin(vm_name, shard), kPinTimeout,
+                                                 "the commit of the pin");
+                       }),
       {ErrorCode::kFailedPrecondition, fmt::format("host {} does not run vm {}", host_name_, vm_name)});
 }
 

@@ -70,7 +70,7 @@ TEST_F(OwnershipHandoffTest, PinThatIsSetDuringTheResumeIsRecorded) {
   const auto resumed = second_host.start(second_host.group->get_destination().resume_released(release));
   ASSERT_TRUE(simulation.run_until([&] { return second_host.group->get_epoch() != 0; }, 1s));
   ASSERT_FALSE(resumed.is_ready());
-  second_host.node.call([&] { second_host.group->set_pinned(true); });
+  second_host.node.call([&] { second_host.group->set_pin({.host_name = "second", .is_exclusive = true}); });
   ASSERT_OK(second_host.run(resumed.wait()));
   simulation.run_for(10ms);
 

@@ -113,7 +113,7 @@ struct GroupState {
   // See ownership::RestartState for the remaining fields.
   uint64_t phase = 0;
   uint64_t epoch = 0;
-  uint64_t is_pinned = 0;
+  uint64_t reserved = 0;
   uint64_t incoming_migration_id = 0;
   uint64_t outgoing_migration_id = 0;
 };

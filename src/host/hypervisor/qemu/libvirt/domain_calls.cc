@@ -172,6 +172,9 @@ Result<DomainState> read_domain(Session& session, const wire::LibvirtDomain& pre
   record.mutable_blockers()->Assign(blockers.begin(), blockers.end());
   record.mutable_disks()->Assign(disk_names.begin(), disk_names.end());
   record.mutable_required_files()->Assign(current.required_files.begin(), current.required_files.end());
+  state.is_copying = std::ranges::any_of(current.disks, [](const DomainDisk& disk) {
+    return std::ranges::count(disk.images, DiskImage::Role::kMirror, &DiskImage::role) != 0;
+  });
   update_digest(state.spec);
   return state;
 }
@@ -206,6 +209,12 @@ Result<> check_no_saved_state(Session& session, const std::string& uuid) {
                       virDomainGetName(domain->get()));
   }
   return {};
+}
+
+Result<std::string> read_definition_xml(Session& session, const std::string& uuid) {
+  ASSIGN_OR_RETURN(const auto domain, session.find_domain(uuid));
+  ASSIGN_OR_RETURN(const std::string xml, read_xml(domain, VIR_DOMAIN_XML_INACTIVE));
+  return make_definition_xml(xml);
 }
 
 Result<std::string> read_migratable_xml(Session& session, const std::string& uuid) {

@@ -10,6 +10,7 @@ namespace handoff::qemu {
 struct DomainState {
   wire::VmSpec spec;
   bool is_running = false;
+  bool is_copying = false;
   // The devices of the running guest whose top image or one of its backing images is a handoff disk.
   std::vector<DomainDisk> handoff_disks;
   // As in wire::InspectDomainResponse.
@@ -28,6 +29,8 @@ void update_digest(wire::VmSpec& spec);
 // Fails if the domain has a managed save image. A boot would change the disks and leave that image, which a
 // later `virsh start` would resume. It succeeds if the domain does not exist.
 Result<> check_no_saved_state(Session& session, const std::string& uuid);
+// Returns LibvirtDomain.xml.
+Result<std::string> read_definition_xml(Session& session, const std::string& uuid);
 // Returns LibvirtDomain.live_xml.
 Result<std::string> read_migratable_xml(Session& session, const std::string& uuid);
 Result<DomainDescription> describe_running_domain(Session& session, const std::string& uuid);

@@ -7,6 +7,7 @@
 #include "base/process/blocking_call.h"
 #include "base/uring/system_call.h"
 #include "host/hypervisor/qemu/event_recording.h"
+#include "host/hypervisor/qemu/libvirt/domain_record.h"
 #include "host/hypervisor/qemu/libvirt/monitor_tunnel.h"
 #include "host/hypervisor/qemu/libvirt/variable_store.h"
 #include "host/hypervisor/qemu/monitor/monitor_connection.h"
@@ -21,6 +22,7 @@ using hypervisor::VmConfig;
 constexpr Duration kOfferTimeout = 10s;
 // libvirt may have to allocate all of the guest's RAM. Only a failure of libvirtd leaves the wait to this.
 constexpr Duration kProcessStartTimeout = 5min;
+constexpr Duration kPinCommitTimeout = 30s;
 
 // Returns the QEMU process of a domain that runs without handoff. One with a handoff disk is a stale copy.
 Result<std::optional<pid_t>> find_independent_process(Session& session, const wire::LibvirtDomain& domain) {
@@ -52,34 +54,36 @@ Result<> replace_stale_definition(Session& session, const wire::LibvirtDomain& d
 }
 
 // Gives libvirt the newest definition and variable store, and returns that definition.
-Result<std::string> restore_definition(Session& session, const wire::LibvirtDomain& domain, bool is_last_host,
-                                       bool has_handoff_disks) {
+Result<wire::LibvirtDomain> restore_definition(Session& session, const wire::LibvirtDomain& domain,
+                                               const wire::DomainPin& pin, const std::string& host_name) {
   RETURN_IF_ERROR(wait_until_inactive(session, domain.uuid()));
   RETURN_IF_ERROR(check_no_saved_state(session, domain.uuid()));
+  const std::string& last_host = pin.host_name.empty() ? domain.host_name() : pin.host_name;
+  const bool is_last_host = last_host == host_name;
   if (is_last_host) {
     const Result<DomainState> state = read_domain(session, domain);
     if (state || state.error().code != ErrorCode::kNotFound) {
       RETURN_IF_ERROR(state);
-      return state->spec.qemu().domain().xml();
+      return state->spec.qemu().domain();
     }
   }
-  // The record may name sources that the domain has stopped using: it can be from an etcd backup, or precede
-  // the pivot of a block copy. libvirt keeps nothing of a transient domain that could decide that.
-  const bool may_have_pivoted =
-      has_handoff_disks &&
-      std::any_of(domain.blockers().begin(), domain.blockers().end(), wire::is_disk_blocker);
-  if (domain.xml().empty() || may_have_pivoted || (domain.is_persistent() && !domain.blockers().empty())) {
+  // Without a pin, the record may precede the pivot of a block copy.
+  const bool may_have_pivoted = pin.host_name.empty() && !domain.disks().empty() &&
+                                std::ranges::any_of(domain.blockers(), wire::is_disk_blocker);
+  const Result<uint32_t> digest = compute_disk_digest(domain);
+  if (!digest || !pin.confirms_digest(*digest) || (pin.is_exclusive && !is_last_host) || may_have_pivoted ||
+      (domain.is_persistent() && !domain.blockers().empty())) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the recorded definition is missing or may be outdated; define the domain on host {} "
                       "and start it there",
-                      domain.host_name());
+                      last_host);
   }
   if (!is_last_host || access(domain.nvram_path().c_str(), F_OK) != 0) {
     RETURN_IF_ERROR(write_variable_store(domain));
   }
   RETURN_IF_ERROR(domain.is_persistent() ? define_domain(session, domain.xml())
                                          : replace_stale_definition(session, domain));
-  return domain.xml();
+  return domain;
 }
 
 Task<Result<>> wait_for_libvirt_process(hypervisor::ExternalStart start, std::string xml) {
@@ -142,12 +146,39 @@ Task<Result<std::unique_ptr<DomainVm>>> admit_domain(const DriverContext& contex
     return uring::check_system_call(symlink(directory.path.c_str(), link_path.c_str()), "create", link_path);
   };
   CO_RETURN_IF_ERROR(co_await uring::call_on_worker(create_link));
+  config.set_pin({.host_name = context.options.host_name, .is_exclusive = true});
   auto started =
       co_await start_process(context, std::move(config), directory, context.create_client(), *xml, {});
   co_await uring::call_on_worker([link_path] { return unlink(link_path.c_str()); });
   CO_ASSIGN_OR_RETURN(auto vm, std::move(started));
   CO_RETURN_IF_ERROR(co_await vm->initialize_started());
   vm->start_tracking();
+  co_return vm;
+}
+
+// Boots the newest definition. Its guest does not run before storage has its pin.
+Task<Result<std::unique_ptr<DomainVm>>> boot_definition(const DriverContext& context, VmConfig config,
+                                                        InstanceDirectory directory, Client& client) {
+  const std::string& host_name = context.options.host_name;
+  CO_ASSIGN_OR_RETURN(const wire::LibvirtDomain domain,
+                      co_await call_libvirt(client, restore_definition, config.spec.qemu().domain(),
+                                            config.inherited_pin, host_name));
+  CO_ASSIGN_OR_RETURN(const wire::DomainPin pin, make_initial_pin(domain, host_name));
+  CO_ASSIGN_OR_RETURN(
+      auto vm, co_await start_process(context, config, directory, context.create_client(), domain.xml(), {}));
+  const auto resume_guest = [&]() -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(co_await call_libvirt(client, bind_definition, domain.uuid(), config.disks));
+    config.set_pin(pin);
+    CO_RETURN_IF_ERROR(
+        co_await run_with_timeout(config.wait_for_pin_commit(), kPinCommitTimeout, "the commit of the pin"));
+    // Unlike QEMU's own command, this also activates the network interfaces and takes libvirt's locks.
+    co_return co_await call_libvirt(client, resume_domain, domain.uuid());
+  };
+  if (const Result<> resumed = co_await resume_guest(); !resumed) {
+    vm->set_end_cause(hypervisor::EndCause::kStopped);
+    co_return Failure(resumed.error());
+  }
+  CO_RETURN_IF_ERROR(co_await vm->initialize_new());
   co_return vm;
 }
 
@@ -165,6 +196,7 @@ Task<Result<wire::InspectDomainResponse>> inspect_domain(const DriverContext& co
   }
   CO_ASSIGN_OR_RETURN(DomainState state, co_await call_libvirt(*client, read_domain, domain));
   wire::InspectDomainResponse response;
+  CO_RETURN_IF_ERROR(complete_record(state, /*is_externally_managed=*/false));
   *response.mutable_spec() = std::move(state.spec);
   response.set_is_running(state.is_running);
   response.mutable_resize_blockers()->insert(state.resize_blockers.begin(), state.resize_blockers.end());
@@ -201,14 +233,15 @@ Task<Result<std::unique_ptr<DomainVm>>> boot_domain(const DriverContext& context
     co_return co_await admit_domain(context, std::move(config), std::move(directory));
   }
   const wire::LibvirtDomain domain = config.spec.qemu().domain();
-  const bool is_last_host = domain.host_name() == context.options.host_name;
+  const std::string& host_name = context.options.host_name;
   const auto client = context.create_client();
   std::optional<pid_t> pid;
-  if (is_last_host) {
+  if (domain.host_name() == host_name || config.inherited_pin.host_name == host_name) {
     CO_ASSIGN_OR_RETURN(pid, co_await call_libvirt(*client, find_independent_process, domain));
   }
   std::unique_ptr<DomainVm> vm;
   if (pid) {
+    config.set_pin({.host_name = host_name, .is_exclusive = true});
     const auto record_process = [directory, pid]() -> Result<> {
       RETURN_IF_ERROR(directory.set_unsupervised(true));
       return directory.record_process(*pid);
@@ -224,16 +257,7 @@ Task<Result<std::unique_ptr<DomainVm>>> boot_domain(const DriverContext& context
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "the domain does not run, and only libvirt starts it");
   } else {
-    CO_ASSIGN_OR_RETURN(std::string xml, co_await call_libvirt(*client, restore_definition, domain,
-                                                               is_last_host, !config.disks.empty()));
-    CO_ASSIGN_OR_RETURN(vm, co_await start_process(context, std::move(config), directory,
-                                                   context.create_client(), std::move(xml), {}));
-    // Unlike QEMU's own command, this also activates the network interfaces and takes libvirt's locks.
-    if (const Result<> resumed = co_await call_libvirt(*client, resume_domain, domain.uuid()); !resumed) {
-      vm->set_end_cause(hypervisor::EndCause::kStopped);
-      co_return Failure(resumed.error());
-    }
-    CO_RETURN_IF_ERROR(co_await vm->initialize_new());
+    CO_ASSIGN_OR_RETURN(vm, co_await boot_definition(context, std::move(config), directory, *client));
   }
   vm->start_tracking();
   co_return vm;
@@ -242,6 +266,8 @@ Task<Result<std::unique_ptr<DomainVm>>> boot_domain(const DriverContext& context
 Task<Result<std::unique_ptr<DomainVm>>> create_incoming_domain(const DriverContext& context, VmConfig config,
                                                                InstanceDirectory directory) {
   const wire::LibvirtDomain domain = config.spec.qemu().domain();
+  CO_ASSIGN_OR_RETURN(const wire::DomainPin pin, make_initial_pin(domain, context.options.host_name));
+  config.set_pin(pin);
   auto client = context.create_client();
   if (config.external_start) {
     std::string xml = co_await config.external_start->offered_definition.wait();

@@ -4,9 +4,12 @@
 
 #include "base/common/log.h"
 #include "base/common/names.h"
+#include "base/common/scope_exit.h"
 #include "base/io/backoff.h"
+#include "base/io/race.h"
 #include "base/process/blocking_call.h"
 #include "host/hypervisor/qemu/libvirt/domain_network.h"
+#include "host/hypervisor/qemu/libvirt/domain_record.h"
 
 namespace handoff::qemu {
 namespace {
@@ -26,6 +29,22 @@ Result<> prepare_files(const std::optional<QemuUser>& user, const InstanceDirect
                        const std::vector<DiskAttachment>& disks) {
   RETURN_IF_ERROR(share_disks(user, disks));
   return directory.set_unsupervised(disks.empty());
+}
+
+// Joins LibvirtDomain.xml and live_xml, without the state that the guest changes by itself.
+Result<std::string> join_hardware(const std::string& xml, const std::string& live_xml) {
+  ASSIGN_OR_RETURN(const std::string live_hardware, omit_guest_state(live_xml));
+  return xml + live_hardware;
+}
+
+Result<std::string> read_hardware(Session& session, const std::string& uuid) {
+  ASSIGN_OR_RETURN(const std::string xml, read_definition_xml(session, uuid));
+  ASSIGN_OR_RETURN(const std::string live_xml, read_migratable_xml(session, uuid));
+  return join_hardware(xml, live_xml);
+}
+
+Failure make_change_error() {
+  return make_error(ErrorCode::kFailedPrecondition, "the domain was changed during the migration");
 }
 
 }  // namespace
@@ -70,10 +89,14 @@ void DomainVm::start_tracking(bool is_paused_for_restart) {
   is_paused_for_reconnection_ = is_paused_for_restart;
   tracking_.spawn(restore_connections());
   tracking_.spawn([this]() -> Task<> {
-    for (std::string logged_error; !exit_.is_ready(); co_await sleep_for(kRefreshInterval)) {
+    for (std::string logged_error; !exit_.is_ready();) {
+      const uint64_t change_count = started_change_count_;
       const Result<> result = co_await refresh_state();
       if (!result && std::exchange(logged_error, result.error().message) != result.error().message) {
         log_warning("cannot read a domain: vm={} error={:?}", get_config().spec.name(), logged_error);
+      }
+      if (change_count == started_change_count_) {
+        co_await change_started_.wait_until(get_time() + kRefreshInterval);
       }
     }
   });
@@ -96,8 +119,15 @@ Task<Result<>> DomainVm::refresh_state() {
   CO_ASSIGN_OR_RETURN(DomainState state, co_await call_libvirt(*client_, read_domain, previous));
   CO_RETURN_IF_ERROR(co_await hidden_images_.update_blockers(get_monitor(), state));
   observed_change_count_ = std::max(observed_change_count_, ended_change_count);
-  get_config().set_pinned(!state.spec.qemu().domain().blockers().empty() ||
-                          observed_change_count_ != started_change_count_);
+  CO_RETURN_IF_ERROR(complete_record(state, spec.has_external_management()));
+  if (ended_change_count == started_change_count_) {
+    const wire::LibvirtDomain& domain = state.spec.qemu().domain();
+    get_config().set_pin({.host_name = context_.options.host_name,
+                          .is_exclusive = !domain.blockers().empty(),
+                          .disk_digest = domain.disk_digest()});
+  } else if (observed_change_count_ != started_change_count_) {
+    get_config().set_pin({.host_name = context_.options.host_name, .is_exclusive = true});
+  }
   handoff_disks_ = std::move(state.handoff_disks);
   record_error_policies(handoff_disks_);
   refresh_disk_devices();
@@ -112,12 +142,17 @@ Task<Result<>> DomainVm::refresh_state() {
   *spec.mutable_qemu()->mutable_machine() = state.spec.qemu().machine();
   *spec.mutable_qemu()->mutable_domain() = state.spec.qemu().domain();
   get_config().publish_spec(spec);
-  if (const auto sent = sent_definition_) {
-    CO_ASSIGN_OR_RETURN(const std::string live_xml,
-                        co_await call_libvirt(*client_, read_migratable_xml, uuid_));
-    CO_ASSIGN_OR_RETURN(const std::string hardware_xml, omit_guest_state(live_xml));
-    has_changed_during_handoff_ |=
-        sent == sent_definition_ && sent != spec.qemu().domain().xml() + hardware_xml;
+  co_return co_await compare_with_destination();
+}
+
+Task<Result<>> DomainVm::compare_with_destination() {
+  if (const std::optional<Departure> departure = departure_; departure && !departure->hardware.empty()) {
+    CO_ASSIGN_OR_RETURN(const std::string hardware, co_await call_libvirt(*client_, read_hardware, uuid_));
+    // An abort may interrupt the requests of a change that has not ended.
+    if (observed_change_count_ == started_change_count_ &&
+        (departure->has_image_change || hardware != departure->hardware)) {
+      departure->changed.set_value(true);
+    }
   }
   co_return {};
 }
@@ -182,7 +217,8 @@ Task<hypervisor::RequestQueue> DomainVm::query_request_queue() {
 // The destination's libvirt does not know that the guest comes from another host, and this one does not know
 // that it leaves, so their own checks for a migration do not apply.
 Task<Result<>> DomainVm::prepare_handoff(wire::VmSpec& spec) {
-  CO_ASSIGN_OR_RETURN(sent_nodes_, co_await list_active_nodes());
+  CO_ASSIGN_OR_RETURN(auto active_nodes, co_await list_active_nodes());
+  departure_ = {.active_nodes = std::move(active_nodes)};
   CO_RETURN_IF_ERROR(co_await refresh_state());
   spec = get_config().spec;
   wire::LibvirtDomain& domain = *spec.mutable_qemu()->mutable_domain();
@@ -191,13 +227,12 @@ Task<Result<>> DomainVm::prepare_handoff(wire::VmSpec& spec) {
                          fmt::to_string(fmt::join(domain.blockers(), "; ")));
   }
   CO_RETURN_IF_ERROR(co_await check_no_block_job());
+  departure_->has_image_change |= observed_change_count_ != started_change_count_;
   CO_RETURN_IF_ERROR(co_await reconnect_idle_disks());
   CO_RETURN_IF_ERROR(co_await QemuVm::prepare_handoff(spec));
   CO_ASSIGN_OR_RETURN(*domain.mutable_live_xml(),
                       co_await call_libvirt(*client_, read_migratable_xml, uuid_));
-  CO_ASSIGN_OR_RETURN(const std::string hardware_xml, omit_guest_state(domain.live_xml()));
-  sent_definition_ = domain.xml() + hardware_xml;
-  has_changed_during_handoff_ = false;
+  CO_ASSIGN_OR_RETURN(departure_->hardware, join_hardware(domain.xml(), domain.live_xml()));
   co_return co_await add_write_cache_modes(*domain.mutable_live_xml());
 }
 
@@ -210,13 +245,31 @@ Task<Result<>> DomainVm::check_no_block_job() {
   co_return {};
 }
 
-void DomainVm::pin_until_change_ends() {
-  ++started_change_count_;
-  get_config().set_pinned(true);
+// QEMU crashes if a block job writes after the final pass, which cannot be prevented once the guest has
+// stopped.
+Result<> DomainVm::pin_until_change_ends() {
+  if (departure_ && departure_->stop_time.is_ready()) {
+    return make_error(ErrorCode::kFailedPrecondition, "vm {} is paused for a migration",
+                      get_config().spec.name());
+  }
+  record_change_start();
+  if (needs_definition_) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "the definition of vm {} would miss the change, because it has not yet arrived; repeat the command",
+        get_config().spec.name());
+  }
+  return {};
 }
 
-// libvirt does not tell the lock driver of a block copy to a network image.
-void DomainVm::handle_job_event() { pin_until_change_ends(); }
+void DomainVm::record_change_start() {
+  ++started_change_count_;
+  get_config().set_pin({.host_name = context_.options.host_name, .is_exclusive = true});
+  change_started_.notify_all();
+  if (departure_) {
+    departure_->has_image_change = true;
+  }
+}
 
 // query-block would read the bitmap directory of a qcow2 image, and a release holds the disks' requests.
 Task<Result<std::map<std::string, std::string>>> DomainVm::list_active_nodes() {
@@ -228,20 +281,40 @@ Task<Result<std::map<std::string, std::string>>> DomainVm::list_active_nodes() {
   co_return nodes;
 }
 
+Task<Result<>> DomainVm::precopy_memory(hypervisor::PrecopyOptions options) {
+  options.check_final_pass = [this] {
+    return departure_->has_image_change ? make_change_error() : Result<>();
+  };
+  return QemuVm::precopy_memory(std::move(options));
+}
+
+// In an external migration, libvirt's job excludes changes, and libvirt sends the definition.
+Task<Result<std::string>> DomainVm::stop_for_switchover(Future<TimePoint> stop_time) {
+  if (is_migrating_externally()) {
+    return QemuVm::stop_for_switchover(std::move(stop_time));
+  }
+  departure_->stop_time = stop_time;
+  const auto fail_on_change = [](Future<bool> changed) -> Task<Result<std::string>> {
+    co_await changed.wait();
+    co_return make_change_error();
+  };
+  return race_tasks(fail_on_change(departure_->changed), QemuVm::stop_for_switchover(std::move(stop_time)));
+}
+
 Task<Result<>> DomainVm::send_final_memory() {
   if (!is_migrating_externally()) {
     // The guest has stopped, so no later change can receive its writes.
     CO_ASSIGN_OR_RETURN(const auto nodes, co_await list_active_nodes());
-    has_changed_during_handoff_ |= nodes != sent_nodes_;
-  }
-  if (has_changed_during_handoff_ && !is_migrating_externally()) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "the domain was changed during the migration");
+    CO_RETURN_IF_ERROR(co_await compare_with_destination());
+    if (nodes != departure_->active_nodes || departure_->has_image_change || departure_->changed.is_ready()) {
+      co_return make_change_error();
+    }
   }
   co_return co_await QemuVm::send_final_memory();
 }
 
 Task<Result<>> DomainVm::resume() {
-  sent_definition_.reset();
+  const ScopeExit end_departure([this] { departure_.reset(); });
   if (const Result<> resumed = co_await QemuVm::resume(); !resumed) {
     // The caller would take the failure for a crash, although libvirt may have stopped the domain on request.
     if (has_guest_exited_ || resumed.error().code == ErrorCode::kUnavailable) {

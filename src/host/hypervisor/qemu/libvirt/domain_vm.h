@@ -61,13 +61,15 @@ class DomainVm final : public QemuVm {
   Task<Result<>> prepare_handoff(wire::VmSpec& spec) override;
   bool can_repeat_requests() const override;
   Task<hypervisor::RequestQueue> query_request_queue() override;
+  Task<Result<>> precopy_memory(hypervisor::PrecopyOptions options) override;
+  Task<Result<std::string>> stop_for_switchover(Future<TimePoint> stop_time) override;
   Task<Result<>> send_final_memory() override;
   Task<Result<>> resume() override;
   Task<hypervisor::VmExit> wait_for_exit() override { return exit_.wait(); }
   Task<Result<std::string>> read_console(uint64_t offset) override;
   Task<Result<>> set_disks(std::vector<hypervisor::DiskAttachment> disks) override;
   Task<Result<wire::ChangeDomainResponse>> change_domain(wire::ChangeDomainRequest request) override;
-  void pin_until_change_ends() override;
+  Result<> pin_until_change_ends() override;
   void handle_next_start() override;
   void set_end_cause(hypervisor::EndCause cause) override { end_cause_ = cause; }
   std::optional<Task<>> delay_destruction() override;
@@ -77,6 +79,18 @@ class DomainVm final : public QemuVm {
   std::string save_state() const override;
 
  private:
+  // The source's side of a handoff, from prepare_handoff until resume.
+  struct Departure {
+    // The result of read_hardware that the destination has. Empty until prepare_handoff has ended.
+    std::string hardware;
+    std::map<std::string, std::string> active_nodes;
+    // A change that may give the guest another image has started.
+    bool has_image_change = false;
+    // Set once a change has ended.
+    Future<bool> changed;
+    Future<TimePoint> stop_time;
+  };
+
   DetachedState make_detached_state() const override;
   Result<> update_supervision();
   Task<Result<>> refresh_state();
@@ -85,7 +99,11 @@ class DomainVm final : public QemuVm {
   void refresh_disk_devices();
   // Returns the top block node of each device.
   Task<Result<std::map<std::string, std::string>>> list_active_nodes();
-  void handle_job_event() override;
+  // Sets departure_->changed if libvirt's domain differs from the destination's.
+  Task<Result<>> compare_with_destination();
+  void record_change_start();
+  // Covers a block copy under a libvirtd that has not loaded the lock driver.
+  void handle_job_event() override { record_change_start(); }
   Task<> watch_exit();
   Task<Result<>> check_no_block_job();
   Task<Result<>> pause_for_reconnection(Duration timeout);
@@ -106,16 +124,14 @@ class DomainVm final : public QemuVm {
   std::unique_ptr<Client> client_;
   std::vector<DomainDisk> handoff_disks_;
   HiddenImageCheck hidden_images_;
-  // LibvirtDomain.xml, and live_xml without the guest's state, at the start of the outgoing handoff.
-  std::optional<std::string> sent_definition_;
-  std::map<std::string, std::string> sent_nodes_;
+  std::optional<Departure> departure_;
   // The changes that may have given the guest another image, and those whose result a refresh has read. The
   // first may have begun under an earlier daemon.
   uint64_t started_change_count_ = 1;
   uint64_t observed_change_count_ = 0;
+  Condition change_started_;
   // QEMU stops the guest after a failed request of any handoff disk.
   bool can_retry_requests_ = true;
-  bool has_changed_during_handoff_ = false;
   bool needs_definition_ = false;
   bool is_supervised_ = false;
   bool is_paused_for_reconnection_ = false;

@@ -327,6 +327,9 @@ Task<Result<>> MemoryTransfer::start_migration(Json parameters) {
 // QEMU waits after the stop, so every event that must prevent the final pass has arrived by then.
 Task<> MemoryTransfer::start_final_pass() {
   co_await switchover_reached_.wait();
+  if (const Result<> check = options_.check_final_pass(); !check) {
+    completed_.set_value(check);
+  }
   if (!completed_.is_ready()) {
     final_pass_started_.set_value(true);
     // It fails only if the migration has ended, which an event reports.
