@@ -39,6 +39,15 @@ Result<HostedGroup*> GroupTable::add_group(const wire::GroupLayout& layout,
   return groups_.emplace(group_id, std::move(group)).first->second.get();
 }
 
+Result<> GroupTable::check_capacity() const {
+  if (environment_.cache_shard.get_region().get_groups().is_full()) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the host has {} VMs and standalone disks, which is its limit",
+                      cache::kMaxGroupRecordCount);
+  }
+  return {};
+}
+
 Result<> GroupTable::admit_request(GroupId group_id, uint64_t generation) {
   uint64_t& max_generation = generations_[group_id];
   if (generation < max_generation && is_guard_enabled("generation_check")) {

@@ -20,6 +20,8 @@ class GroupTable {
   // Fails if the group exists, `layout` is invalid, known_status precedes the fence or the host is stopping.
   Result<HostedGroup*> add_group(const wire::GroupLayout& layout, const wire::HostStatusId& known_status,
                                  std::optional<AttachmentId> attachment_id = std::nullopt);
+  // Fails if a further group would not survive a restart of the daemon.
+  Result<> check_capacity() const;
   // For a VM that has survived a restart of the daemon. suspend_time is 0 if it is unknown.
   void record_restart(HostedGroup& group, GroupId group_id, TimePoint suspend_time);
   void set_fence(const wire::HostStatusId& first_accepted) { fence_ = first_accepted; }

@@ -40,7 +40,14 @@ inline constexpr int kMaxDisksPerGroup = 16;
 // Of one disk's chain, without its base image.
 inline constexpr int kMaxLayerCount = 128;
 // Of the overlays and layers of one group's disks.
-inline constexpr size_t kMaxGroupLogCount = 8192;
+inline constexpr int kMaxGroupLogCount = 8192;
+// An encoded StorageServer with the longest name and zone, and a DNS name of 253 characters.
+inline constexpr uint64_t kMaxServerDescriptorSize = 432;
+// Each log has a joint membership, its positions and its lost members. Beside the counted logs, a disk has
+// those of its base image, and the new overlay of a seal that frees space.
+inline constexpr uint64_t kMaxGroupLayoutSize =
+    (kMaxGroupLogCount + kMaxDisksPerGroup * (kMaxLogsPerImage + kMaxLogsPerDisk) + 1) *
+    (2 * kReplicaCount * kMaxServerDescriptorSize + 192);
 
 // The load of a transfer in bytes, including the record header and index entry of each extent.
 constexpr uint64_t compute_transfer_cost(uint64_t byte_count, uint64_t extent_count) {

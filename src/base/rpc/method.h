@@ -12,7 +12,7 @@
 namespace handoff::rpc {
 
 // Limits of one request or reply. A larger one fails its call with kLimitExceeded.
-inline constexpr uint64_t kMaxMessageSize = 4 * kMiB;
+inline constexpr uint64_t kMaxMessageSize = 32 * kMiB;
 inline constexpr uint64_t kMaxPayloadSize = 32 * kMiB;
 
 class RoleSet {

@@ -3,6 +3,7 @@
 
 #include "base/common/names.h"
 #include "controller/handlers/vm_lifecycle.h"
+#include "controller/state/group_limits.h"
 #include "controller/state/group_record.h"
 #include "controller/state/layer_chain.h"
 #include "protocol/limits.h"
@@ -111,6 +112,9 @@ Task<Result<>> move_disk_into_group(LeadershipTerm& term, Group& group, std::str
                       co_await lock_standalone_disk(term, disk_name, kShortLockTimeout));
   CO_RETURN_IF_ERROR(co_await check_disk_is_detached(term, attempt, *standalone));
   CO_RETURN_IF_ERROR(check_is_not_sealing(term.inventory, *standalone));
+  CO_RETURN_IF_ERROR(
+      check_group_fits(term.inventory, group.record,
+                       count_chain_logs(term.inventory, term.inventory.disks.at(disk_name).record)));
   if (standalone->demand.has_layers) {
     CO_RETURN_IF_ERROR(check_hosts_support_layers(term.inventory, group));
   }

@@ -3,6 +3,7 @@
 #include "base/common/log.h"
 #include "base/common/names.h"
 #include "controller/handlers/handler_support.h"
+#include "controller/state/group_limits.h"
 #include "controller/state/group_record.h"
 #include "controller/state/layer_chain.h"
 #include "controller/storage/volume_usage.h"
@@ -75,17 +76,10 @@ Result<> check_servers_have_space(const Inventory& inventory, const std::vector<
   return {};
 }
 
-Result<> check_group_log_count(const Inventory& inventory, const Group& group) {
-  size_t log_count = 0;
-  for (const std::string& name : group.record.disks()) {
-    log_count += list_chain_log_ids(inventory, inventory.disks.at(name).record).size();
-  }
-  if (log_count >= wire::kMaxGroupLogCount) {
-    return make_error(ErrorCode::kLimitExceeded,
-                      "the layers of vm {} have {} logs, and the limit is {}; delete some of its snapshots",
-                      group.get_name(), log_count, wire::kMaxGroupLogCount);
-  }
-  return {};
+int64_t count_overlay_logs(const Inventory& inventory, const std::vector<std::string>& disk_names) {
+  return std::transform_reduce(
+      disk_names.begin(), disk_names.end(), int64_t{0}, std::plus(),
+      [&](const std::string& name) { return inventory.disks.at(name).record.volume().log_ids_size(); });
 }
 
 // Waits for the end of a migration. Fails if the VM restarts meanwhile, which loses its unflushed writes. The
@@ -187,7 +181,7 @@ Task<Result<v1::Snapshot>> create_snapshot(LeadershipTerm& term, const v1::Creat
   }
   CO_ASSIGN_OR_RETURN(const std::vector<std::string> disk_names, select_disks(*group, request));
   CO_RETURN_IF_ERROR(check_servers_have_space(inventory, disk_names));
-  CO_RETURN_IF_ERROR(check_group_log_count(inventory, *group));
+  CO_RETURN_IF_ERROR(check_group_fits(inventory, group->record, count_overlay_logs(inventory, disk_names)));
   Result<> result = co_await term.sealer.prepare_seal(*group, disk_names, kMaxSnapshotDepth);
   if (result) {
     result = check_name_is_unused(inventory, request.name());
@@ -307,6 +301,13 @@ Task<Result<>> record_revert(LeadershipTerm& term, const v1::RevertDiskRequest& 
                       find_revert_layer(inventory, disk.record, request.snapshot()));
   const uint64_t size = layer->record.volume().size();
   CO_RETURN_IF_ERROR(check_overcommit(term.context, size - std::min(size, disk.record.volume().size())));
+  stored::Disk reverted = disk.record;
+  replace_volume(reverted, layer->record.volume(), layer->get_id());
+  if (const int64_t added_count =
+          count_chain_logs(inventory, reverted) - count_chain_logs(inventory, disk.record);
+      added_count > 0) {
+    CO_RETURN_IF_ERROR(check_group_fits(inventory, group->record, added_count));
+  }
   const auto batch = inventory.begin_batch();
   stored::Log prototype;
   prototype.set_disk(request.name());

@@ -6,6 +6,7 @@
 #include "controller/context/vm_state.h"
 #include "controller/state/confirmation.h"
 #include "controller/state/crash_backoff.h"
+#include "controller/state/group_limits.h"
 #include "controller/state/group_record.h"
 #include "protocol/guest_identity.h"
 #include "protocol/qemu_machine.h"
@@ -74,6 +75,7 @@ Task<Result<std::shared_ptr<Group>>> create_vm_group(LeadershipTerm& term, store
     CO_RETURN_IF_ERROR(co_await check_disk_is_detached(term, attempt, *group));
     disk_groups.push_back(std::move(group));
   }
+  CO_RETURN_IF_ERROR(check_group_fits(term.inventory, record));
   for (const GroupLock& group : disk_groups) {
     CO_RETURN_IF_ERROR(co_await term.authority.delete_ownership_log(*group));
   }

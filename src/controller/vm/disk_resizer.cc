@@ -1,6 +1,7 @@
 #include "controller/vm/disk_resizer.h"
 
 #include "base/common/log.h"
+#include "controller/state/group_limits.h"
 #include "controller/state/group_record.h"
 #include "controller/state/layer_chain.h"
 #include "controller/state/layouts.h"
@@ -62,7 +63,7 @@ Task<Result<>> DiskResizer::resize_disk(Group& group, std::string disk_name, uin
   CO_RETURN_IF_ERROR(co_await check_device_can_grow(group, disk_name));
   if (size > disk.record.volume().size()) {
     CO_RETURN_IF_ERROR(check_has_no_incoming_export(group));
-    CO_RETURN_IF_ERROR(co_await reserve_logs(disk, size));
+    CO_RETURN_IF_ERROR(co_await reserve_logs(group, disk, size));
     log_info("resizing a disk: disk={} size={} new_size={}", disk_name, disk.record.volume().size(), size);
   }
   {
@@ -137,10 +138,13 @@ void DiskResizer::add_log_record(const Disk& disk, const wire::LogLayout& layout
 }
 
 // The logs exist before the disk depends on them, so a failure here leaves it usable.
-Task<Result<>> DiskResizer::reserve_logs(Disk& disk, uint64_t size) {
+Task<Result<>> DiskResizer::reserve_logs(const Group& group, Disk& disk, uint64_t size) {
   const int added_count =
       count_volume_logs(size, disk.record.volume().segment_size(), wire::kMaxLogsPerDisk) -
       disk.record.volume().log_ids_size();
+  if (added_count > 0) {
+    CO_RETURN_IF_ERROR(check_group_fits(inventory_, group.record, added_count));
+  }
   {
     const auto batch = inventory_.begin_batch();
     logs_.delete_reserved_logs(disk);

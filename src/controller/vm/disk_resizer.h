@@ -22,7 +22,7 @@ class DiskResizer {
 
  private:
   Task<Result<>> check_device_can_grow(const Group& group, std::string disk_name);
-  Task<Result<>> reserve_logs(Disk& disk, uint64_t size);
+  Task<Result<>> reserve_logs(const Group& group, Disk& disk, uint64_t size);
   void add_log_record(const Disk& disk, const wire::LogLayout& layout);
   Task<Result<>> apply_size(Group& group, Disk& disk);
   Task<Result<>> continue_resize(LogId first_log_id);

@@ -197,6 +197,7 @@ Task<Result<wire::GroupStatus>> open_group(GroupTable& table, wire::OpenGroupReq
     if (request.has_libvirt_attachment_id()) {
       attachment_id.emplace(request.libvirt_attachment_id());
     }
+    CO_RETURN_IF_ERROR(table.check_capacity());
     CO_ASSIGN_OR_RETURN(group, table.add_group(request.layout(), request.known_status(), attachment_id));
     if (mode == wire::OPEN_MODE_INCOMING) {
       (*group)->open_as_incoming();

@@ -64,6 +64,7 @@ Task<Result<Reply<wire::PrepareResponse>>> prepare_handoff(GroupTable& table, wi
   }
   Result<HostedGroup*> group = table.find_group(group_id);
   if (!group) {
+    CO_RETURN_IF_ERROR(table.check_capacity());
     CO_ASSIGN_OR_RETURN(group, table.add_group(request.layout(), request.known_status()));
     (*group)->receive_handoff(request);
   } else if ((*group)->get_life_cycle().is_in<group_state::Incoming>()) {

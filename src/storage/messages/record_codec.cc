@@ -8,7 +8,7 @@ namespace handoff::storage {
 namespace {
 
 // A tail response ends with the record that reaches one of these sizes.
-constexpr uint64_t kTailMessageSize = rpc::kMaxMessageSize / 4;
+constexpr uint64_t kTailMessageSize = kMiB;
 constexpr uint64_t kTailPayloadSize = wire::kMaxReadSize;
 
 Result<> check_payload_crc32c(uint32_t actual_crc, uint32_t expected_crc) {

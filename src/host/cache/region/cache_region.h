@@ -43,6 +43,11 @@ class EntryAllocator {
     return entry;
   }
 
+  bool is_full() {
+    const std::lock_guard lock(mutex_);
+    return free_entries_.empty() && *used_count_.load() == entries_.size();
+  }
+
   // Returns the entries that earlier processes have used. It must be called once, before allocate_entry.
   std::vector<Handle> take_used_entries() {
     std::vector<Handle> handles;
