@@ -77,9 +77,11 @@ Result<> check_servers_have_space(const Inventory& inventory, const std::vector<
 }
 
 int64_t count_overlay_logs(const Inventory& inventory, const std::vector<std::string>& disk_names) {
-  return std::transform_reduce(
-      disk_names.begin(), disk_names.end(), int64_t{0}, std::plus(),
-      [&](const std::string& name) { return inventory.disks.at(name).record.volume().log_ids_size(); });
+  int64_t log_count = 0;
+  for (const std::string& name : disk_names) {
+    log_count += inventory.disks.at(name).record.volume().log_ids_size();
+  }
+  return log_count;
 }
 
 // Waits for the end of a migration. Fails if the VM restarts meanwhile, which loses its unflushed writes. The

@@ -1,5 +1,7 @@
 // What the controller accepts for one VM fits in every message.
 
+#include "base/io/combinators.h"
+#include "host/cache/region/layout.h"
 #include "protocol/membership.h"
 #include "tests/simulation/controller/snapshot_fixture.h"
 
@@ -46,6 +48,26 @@ TEST_F(GroupLimitsTest, NoCommandTakesAVmBeyondTheLogLimit) {
   expect_refusal("RevertDisk", "name: 'small' snapshot: 'small32'");
   call("RevertDisk", "name: 'small' snapshot: 'small31'");
   call("StartVm", "name: 'vm'");
+}
+
+TEST_F(GroupLimitsTest, HostRefusesAGroupBeyondItsRecordsUntilOneLeaves) {
+  const auto attach_new_disk = [&](size_t index) -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(co_await call_async("CreateDisk", fmt::format("name: 'd{}' size: {}", index, kGiB)));
+    CO_RETURN_IF_ERROR(co_await call_async("AttachDisk", fmt::format("name: 'd{}' host: 'host-0'", index)));
+    co_return {};
+  };
+  constexpr size_t kBatchSize = 512;
+  for (size_t index = 0; index < cache::kMaxGroupRecordCount;) {
+    std::vector<Task<Result<>>> attachments;
+    while (attachments.size() < kBatchSize) {
+      attachments.push_back(attach_new_disk(index++));
+    }
+    ASSERT_OK(simulation.run(run_all(std::move(attachments))));
+  }
+  call("CreateDisk", fmt::format("name: 'last' size: {}", kGiB));
+  EXPECT_TRUE(is_refused("AttachDisk", "name: 'last' host: 'host-0'", ErrorCode::kLimitExceeded, "16384"));
+  call("DetachDisk", "name: 'd0'");
+  attach_to_host("last");
 }
 
 TEST(GroupLayoutSizeTest, TheLargestLayoutFitsInAMessage) {

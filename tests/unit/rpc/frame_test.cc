@@ -62,7 +62,7 @@ TEST(FrameTest, RejectsInvalidFieldsWithAValidChecksum) {
   EXPECT_THAT(get_header_error(0, 'G'), HasSubstr("magic"));
   EXPECT_THAT(get_header_error(4, 2), HasSubstr("version: received=2"));
   EXPECT_THAT(get_header_error(5, 6), HasSubstr("kind 6"));
-  EXPECT_THAT(get_header_error(18, 0x40), HasSubstr("too large"));
+  EXPECT_THAT(get_header_error(19, 0x02), HasSubstr("too large"));
   EXPECT_THAT(get_header_error(23, 0xff), HasSubstr("too large"));
 }
 
