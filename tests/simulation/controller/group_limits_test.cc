@@ -51,6 +51,9 @@ TEST_F(GroupLimitsTest, NoCommandTakesAVmBeyondTheLogLimit) {
 }
 
 TEST_F(GroupLimitsTest, HostRefusesAGroupBeyondItsRecordsUntilOneLeaves) {
+#if __has_feature(address_sanitizer)
+  GTEST_SKIP() << "16,384 attachments take several minutes with AddressSanitizer";
+#endif
   const auto attach_new_disk = [&](size_t index) -> Task<Result<>> {
     CO_RETURN_IF_ERROR(co_await call_async("CreateDisk", fmt::format("name: 'd{}' size: {}", index, kGiB)));
     CO_RETURN_IF_ERROR(co_await call_async("AttachDisk", fmt::format("name: 'd{}' host: 'host-0'", index)));
