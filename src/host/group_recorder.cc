@@ -63,6 +63,9 @@ std::optional<SuspendedGroup> GroupRecorder::make_record() const {
     record.mutable_definition()->set_mode(wire::OPEN_MODE_INCOMING);
     return has_incoming_clients && !is_closing ? std::optional(record) : std::nullopt;
   }
+  if (is_resuming) {
+    record.set_incoming_token(receiving->migration->get_id().destination_token());
+  }
   record.set_is_live(true);
   record.set_is_closing(is_closing);
   record.set_epoch(attachment_.get_ownership().get_epoch());
@@ -79,6 +82,7 @@ std::optional<SuspendedGroup> GroupRecorder::make_record() const {
     request.mutable_layout()->set_group_id(group_id_);
     request.set_destination_host(outgoing->get_request().destination_host());
     request.set_destination_address(outgoing->get_request().destination_address());
+    record.set_revoked_token(outgoing->get_revoked_token());
   }
   return record;
 }

@@ -1,7 +1,6 @@
 #include "host/host.h"
 
 #include "base/common/log.h"
-#include "base/common/units.h"
 #include "base/common/version.h"
 #include "base/io/combinators.h"
 #include "host/host_metrics.h"
@@ -98,20 +97,30 @@ Host::Host(const std::vector<Runtime*>& runtimes, HostOptions options)
   identity_.set_crash_cause(options_.crash_cause);
 }
 
-Task<Result<>> Host::start(CleanStop clean_stop) {
+Task<Result<>> Host::start(CleanStop clean_stop, std::function<void()> before_adoption) {
   co_await directory_.load_files();
   co_await catalog_witness_.load_witness();
   *identity_.mutable_stopped_incarnations() = clean_stop.stopped_incarnations();
   std::ignore = save_host_record(/*is_stopping=*/false);
+  revocations_.load_tokens(clean_stop);
   clean_stop.mutable_groups()->MergeFrom(clean_stop.incoming_groups());
+  std::vector<Result<>> reopened(shards_.size());
   CO_RETURN_IF_ERROR(co_await shards_.start(
-      [this, &clean_stop](size_t shard_index) { return create_shard(shard_index, clean_stop); }));
+      [&](size_t shard_index) { return create_shard(shard_index, clean_stop, reopened[shard_index]); }));
+  for (const Result<>& result : reopened) {
+    CO_RETURN_IF_ERROR(result);
+  }
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    CO_RETURN_IF_ERROR(co_await shards_.call(
+        *runtimes_[0], index, [this, index](HostShard& shard) { return accept_requests(shard, index); }));
+  }
   const auto discard_unclaimed = [](HostShard& shard) -> Task<Result<>> {
     shard.cache_shard.discard_unclaimed_groups();
     co_return {};
   };
   CO_RETURN_IF_ERROR(co_await shards_.call(*runtimes_[0], 0, discard_unclaimed));
   // No VM is adopted before this, so a start that fails leaves the guests and the record to the next one.
+  before_adoption();
   const auto resume_groups = [](HostShard& shard) -> Task<Result<>> {
     shard.groups.resume_suspended_groups();
     co_return {};
@@ -157,7 +166,11 @@ Task<uint64_t> Host::sum_over_shards(uint64_t (GroupTable::*get_value)() const) 
 // Until the announcement, an operator can still migrate or close whatever needs the space.
 Task<> Host::reserve_clean_stop(CleanStopWriter& writer) {
   for (bool has_failed = false;; co_await sleep_for(kCleanStopRetryInterval)) {
-    const uint64_t size = co_await sum_over_shards(&GroupTable::get_max_suspended_size);
+    CleanStop tokens;
+    revocations_.copy_tokens(tokens);
+    const uint64_t group_size = co_await sum_over_shards(&GroupTable::get_max_suspended_size);
+    // A stop without groups does not wait for the file.
+    const uint64_t size = group_size == 0 ? 0 : group_size + tokens.ByteSizeLong();
     const Result<> reserved = co_await writer.reserve_space(size);
     if (reserved) {
       co_return;
@@ -169,12 +182,18 @@ Task<> Host::reserve_clean_stop(CleanStopWriter& writer) {
   }
 }
 
-// Returns the number of guests that have no lease for the restart at `deadline`.
-Task<uint64_t> Host::wait_for_restart_leases(TimePoint deadline) {
+// Fails if a guest has no lease for the restart at `deadline`.
+Task<Result<>> Host::wait_for_restart_leases(TimePoint deadline) {
   for (Duration timeout = kReportTimeout;; timeout = std::min(2 * timeout, kMaxAnnouncementReportTimeout)) {
     const uint64_t missing_count = co_await sum_over_shards(&GroupTable::count_missing_restart_leases);
-    if (missing_count == 0 || get_time() >= deadline || options_.controller_addresses.empty()) {
-      co_return missing_count;
+    if (missing_count == 0 || options_.controller_addresses.empty()) {
+      co_return {};
+    }
+    if (get_time() >= deadline) {
+      co_return make_error(ErrorCode::kTimeout,
+                           "no controller with a writable catalog has granted the run lease for a restart; a "
+                           "second signal kills the guests and exits: guest_count={}",
+                           missing_count);
     }
     co_await sleep_for(wire::kReportRetryInterval);
     std::ignore = co_await run_with_timeout(send_report(timeout), deadline - get_time(), "the announcement");
@@ -193,36 +212,40 @@ Task<> Host::flush_while_serving(StopKind kind) {
 // exit.
 Task<> Host::prepare_suspension(CleanStopWriter* writer) {
   const StopKind kind = writer != nullptr ? StopKind::kExit : StopKind::kReload;
-  for (Duration timeout = kInitialHoldTimeout;; timeout = std::min(2 * timeout, kMaxHoldTimeout)) {
+  for (Duration timeout = kInitialHoldTimeout;;) {
     co_await flush_while_serving(kind);
     if (writer != nullptr) {
       co_await reserve_clean_stop(*writer);
     }
-    const TimePoint deadline = get_time() + kAnnouncementTimeout;
-    identity_.set_is_restarting(true);
-    std::ignore = co_await send_report(kReportTimeout);
-    co_await wait_for_restart_leases(deadline);
-    const auto hold_groups = [kind, timeout](HostShard& shard) -> Task<Result<>> {
-      if (!co_await shard.groups.hold_requests_and_flush(kind, timeout)) {
-        co_return make_error(ErrorCode::kTimeout, "a group has dirty data or a handoff");
-      }
-      co_return {};
-    };
-    if (const Result<> held = co_await run_all(shards_.call_all(*runtimes_[0], hold_groups)); !held) {
-      log_warning("the stop serves the guests again, and waits: cause={:?}", held.error().message);
-      // The operator may have to close the group that blocks the stop. The granted leases remain valid.
-      identity_.set_is_restarting(false);
-      continue;
+    const Result<> held = co_await announce_and_hold(kind, timeout);
+    if (held) {
+      co_return;
     }
-    // A guest may have started or arrived since the announcement.
-    if (const uint64_t missing_count = co_await wait_for_restart_leases(deadline); missing_count > 0) {
-      log_warning(
-          "no controller has granted the lease for a restart, so the guests stop within {} unless the daemon "
-          "returns: guest_count={}",
-          format_duration(wire::kLeaseDuration), missing_count);
-    }
-    co_return;
+    log_warning("the stop serves the guests again, and waits: cause={:?}", held.error().message);
+    // The operator may have to close the group that blocks the stop. The granted leases remain valid.
+    identity_.set_is_restarting(false);
   }
+}
+
+Task<Result<>> Host::announce_and_hold(StopKind kind, Duration& next_hold_timeout) {
+  const TimePoint deadline = get_time() + kAnnouncementTimeout;
+  identity_.set_is_restarting(true);
+  std::ignore = co_await send_report(kReportTimeout);
+  // A reload needs no lease: if its daemon fails, the launcher returns to this one's files at once.
+  const Result<> granted = co_await wait_for_restart_leases(deadline);
+  CO_RETURN_IF_ERROR(kind == StopKind::kExit ? granted : Result<>());
+  const Duration hold_timeout =
+      std::exchange(next_hold_timeout, std::min(2 * next_hold_timeout, kMaxHoldTimeout));
+  const auto hold_groups = [kind, hold_timeout](HostShard& shard) -> Task<Result<>> {
+    if (!co_await shard.groups.hold_requests_and_flush(kind, hold_timeout)) {
+      co_return make_error(ErrorCode::kTimeout, "a group has dirty data or a handoff");
+    }
+    co_return {};
+  };
+  CO_RETURN_IF_ERROR(co_await run_all(shards_.call_all(*runtimes_[0], hold_groups)));
+  // A guest may have started or arrived since the announcement.
+  const Result<> still_granted = co_await wait_for_restart_leases(deadline);
+  co_return kind == StopKind::kExit ? still_granted : Result<>();
 }
 
 CleanStop Host::make_host_record(bool is_stopping) const {
@@ -285,6 +308,7 @@ Task<Result<>> Host::suspend_groups() {
       *(is_incoming ? clean_stop.add_incoming_groups() : clean_stop.add_groups()) = group;
     }
   }
+  revocations_.copy_tokens(clean_stop);
   co_await collect_witnesses();
   co_await directory_.save_witnesses();
   for (Result<> written; !(written = co_await writer.write_record(clean_stop));) {
@@ -326,29 +350,52 @@ Task<MetricsSnapshot> Host::collect_metrics() {
   co_return total;
 }
 
-Task<Result<std::unique_ptr<HostShard>>> Host::create_shard(size_t shard_index, const CleanStop& clean_stop) {
+Task<Result<std::unique_ptr<HostShard>>> Host::create_shard(size_t shard_index, const CleanStop& clean_stop,
+                                                            Result<>& reopened) {
   Runtime& runtime = *runtimes_[shard_index];
-  const auto is_local_group = [this, shard_index](GroupId group_id) {
-    return get_shard_index(group_id) == shard_index;
-  };
   const std::string socket_path = options_.socket_directory + "/" + get_nbd_socket_name(shard_index);
   CO_ASSIGN_OR_RETURN(auto nbd_listener, runtime.get_network().listen("unix:" + socket_path));
   auto shard = std::make_unique<HostShard>(runtime, shard_index, options_, cache_pool_, migration_limiter_,
                                            copy_schedulers_, socket_path, std::move(nbd_listener));
 
   shard->storage_pool.add_witnesses(directory_.list_witnesses());
-  register_control_requests(shard->rpc_server, runtime);
-  register_drain_requests(shard->rpc_server, runtime, shards_);
-  register_traffic_requests(shard->rpc_server, runtime, shards_);
-  register_handoff_requests(shard->rpc_server, shard->groups, is_local_group);
+  reopened = reopen_groups(*shard, shard_index, clean_stop);
+  co_return std::move(shard);
+}
+
+Result<> Host::reopen_groups(HostShard& shard, size_t shard_index, const CleanStop& clean_stop) const {
+  for (const SuspendedGroup& suspended : clean_stop.groups()) {
+    if (get_shard_index(get_group_id(suspended.definition())) == shard_index) {
+      ASSIGN_OR_RETURN(HostedGroup * group, shard.groups.add_group(suspended.definition().layout(), {},
+                                                                   AttachmentId(suspended.attachment_id())));
+      group->open_suspended(suspended);
+      if (suspended.definition().has_vm()) {
+        const bool is_same_boot = clean_stop.settings().boot_id() == options_.boot_id;
+        shard.groups.record_restart(*group, get_group_id(suspended.definition()),
+                                    TimePoint(Duration(is_same_boot ? clean_stop.suspend_time_ns() : 0)));
+      }
+    }
+  }
+  return {};
+}
+
+Task<Result<>> Host::accept_requests(HostShard& shard, size_t shard_index) {
+  Runtime& runtime = *runtimes_[shard_index];
+  const auto is_local_group = [this, shard_index](GroupId group_id) {
+    return get_shard_index(group_id) == shard_index;
+  };
+  register_control_requests(shard.rpc_server, runtime);
+  register_drain_requests(shard.rpc_server, runtime, shards_);
+  register_traffic_requests(shard.rpc_server, runtime, shards_);
+  register_handoff_requests(shard.rpc_server, shard.groups, revocations_, identity_.incarnation(),
+                            is_local_group);
   CO_ASSIGN_OR_RETURN(auto listener, runtime.get_network().listen_for_peers(options_.listen_address));
   const std::string bound_address = listener->get_address();
-  shard->rpc_server.accept_from(
-      divert_memory_channels(std::move(listener), shard->groups, shard->link_probes));
+  shard.rpc_server.accept_from(divert_memory_channels(std::move(listener), shard.groups, shard.link_probes));
   if (!options_.migration_address.empty()) {
     CO_ASSIGN_OR_RETURN(listener, runtime.get_network().listen_for_peers(options_.migration_address));
-    shard->rpc_server.accept_from(
-        divert_memory_channels(std::move(listener), shard->groups, shard->link_probes));
+    shard.rpc_server.accept_from(
+        divert_memory_channels(std::move(listener), shard.groups, shard.link_probes));
   }
   if (shard_index == 0 && !options_.hook_socket_path.empty()) {
     CO_ASSIGN_OR_RETURN(auto hook_listener,
@@ -358,21 +405,7 @@ Task<Result<std::unique_ptr<HostShard>>> Host::create_shard(size_t shard_index, 
   if (shard_index == 0) {
     identity_.set_address(options_.advertise_address.empty() ? bound_address : options_.advertise_address);
   }
-
-  for (const SuspendedGroup& suspended : clean_stop.groups()) {
-    if (is_local_group(get_group_id(suspended.definition()))) {
-      CO_ASSIGN_OR_RETURN(HostedGroup * group,
-                          shard->groups.add_group(suspended.definition().layout(), {},
-                                                  AttachmentId(suspended.attachment_id())));
-      group->open_suspended(suspended);
-      if (suspended.definition().has_vm()) {
-        const bool is_same_boot = clean_stop.settings().boot_id() == options_.boot_id;
-        shard->groups.record_restart(*group, get_group_id(suspended.definition()),
-                                     TimePoint(Duration(is_same_boot ? clean_stop.suspend_time_ns() : 0)));
-      }
-    }
-  }
-  co_return std::move(shard);
+  co_return {};
 }
 
 void Host::register_control_requests(rpc::Server& server, Runtime& runtime) {

@@ -4,6 +4,7 @@
 #include "host/directory/clean_stop_file.h"
 #include "host/directory/host_directory.h"
 #include "host/directory/incarnation_history.h"
+#include "host/directory/revocation_list.h"
 #include "host/host_shard.h"
 #include "host/hypervisor/memory/copy_scheduler.h"
 #include "host/requests/hook_server.h"
@@ -20,9 +21,10 @@ class Host {
   Host(const std::vector<Runtime*>& runtimes, HostOptions options);
 
   // Reopens the groups of `clean_stop` and removes its file, starts serving, and reports to the controllers.
-  Task<Result<>> start(CleanStop clean_stop);
-  // Flushes and detaches every group, and records a clean stop. It does not return while data is dirty or the
-  // record cannot be written.
+  // It can fail only before it calls before_adoption, and has then destroyed nothing that it has inherited.
+  Task<Result<>> start(CleanStop clean_stop, std::function<void()> before_adoption);
+  // Flushes and detaches every group, and records a clean stop. It does not return while data is dirty, a
+  // guest lacks its lease for the restart, or the record cannot be written.
   Task<Result<>> suspend_groups();
   // Ends the handoffs, and completes the records from which the next daemon reopens the groups. It does not
   // flush. The process must then exit at once, without destroying this object. After a failure it serves on.
@@ -33,7 +35,11 @@ class Host {
   Task<MetricsSnapshot> collect_metrics();
 
  private:
-  Task<Result<std::unique_ptr<HostShard>>> create_shard(size_t shard_index, const CleanStop& clean_stop);
+  // `reopened` gets the result of reopen_groups, because a failure would destroy the shard.
+  Task<Result<std::unique_ptr<HostShard>>> create_shard(size_t shard_index, const CleanStop& clean_stop,
+                                                        Result<>& reopened);
+  Result<> reopen_groups(HostShard& shard, size_t shard_index, const CleanStop& clean_stop) const;
+  Task<Result<>> accept_requests(HostShard& shard, size_t shard_index);
   void register_control_requests(rpc::Server& server, Runtime& runtime);
   size_t get_shard_index(GroupId group_id) const;
   Task<Result<wire::HostStatus>> collect_status();
@@ -48,7 +54,9 @@ class Host {
   Result<> save_host_record(bool is_stopping) const;
   Task<Result<>> refresh_group_records();
   Task<> reserve_clean_stop(CleanStopWriter& writer);
-  Task<uint64_t> wait_for_restart_leases(TimePoint deadline);
+  // Each attempt to hold the requests doubles next_hold_timeout.
+  Task<Result<>> announce_and_hold(StopKind kind, Duration& next_hold_timeout);
+  Task<Result<>> wait_for_restart_leases(TimePoint deadline);
   // `timeout` applies to each controller.
   Task<Result<>> send_report(Duration timeout);
   Task<> send_periodic_reports();
@@ -67,6 +75,7 @@ class Host {
   wire::HostReporter host_reporter_{controller_};
   StorageCheck storage_check_;
   IncarnationHistory incarnations_{runtimes_[0]->get_file_system(), options_};
+  RevocationList revocations_{options_.record_store.get()};
   HostDirectory directory_{runtimes_[0]->get_file_system(), options_};
   wire::CatalogWitnessFile catalog_witness_{runtimes_[0]->get_file_system(), options_.data_directory,
                                             wire::kWitnessSaveInterval};

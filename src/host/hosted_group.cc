@@ -81,7 +81,9 @@ void HostedGroup::resume_suspended() {
   if (life_cycle_.is_in<Reopening>()) {
     attachment_.get_run_lease().end_restart_lease();
     update_record();
-    main_task_.spawn(run_open(adopt_and_reacquire()));
+    const Future<Result<>> adopted;
+    main_task_.spawn([this, adopted]() -> Task<> { adopted.set_value(co_await adopt_vm()); });
+    main_task_.spawn(run_open(reopen_after_adoption(adopted)));
   }
 }
 
@@ -107,7 +109,8 @@ Result<> HostedGroup::start_handoff(wire::StartMigrationRequest request) {
   life_cycle_.enter_state(
       Sending{.migration = std::make_unique<migration::OutgoingMigration>(
                   runtime_, attachment_, std::move(request),
-                  std::bind_front(&ConvergenceGate::wait_until_permitted, &convergence_gate_))});
+                  std::bind_front(&ConvergenceGate::wait_until_permitted, &convergence_gate_),
+                  [this] { update_record(); })});
   update_record();
   transition_requested_.notify_all();
   return {};
@@ -322,25 +325,64 @@ Task<Result<>> HostedGroup::acquire_and_boot(wire::OpenGroupRequest request) {
   co_return {};
 }
 
-Task<Result<>> HostedGroup::adopt_and_reacquire() {
+Task<Result<>> HostedGroup::adopt_vm() {
   const SuspendedGroup& suspended = life_cycle_.find_state<Reopening>()->suspended;
-  // Adopted first, so that the VM is killed if its disks cannot be reacquired.
-  Result<> result;
-  if (suspended.definition().has_vm()) {
-    result = co_await attachment_.adopt_vm(suspended.definition().vm(), suspended.detached_vm_state());
+  if (!suspended.definition().has_vm()) {
+    co_return {};
   }
-  if (!result && suspended.is_live()) {
-    // As after a crash of the guest, the group stays until it is closed, which flushes its dirty data.
-    vm_exit_ = {.reason = "it was lost in a restart of the host's daemon: " + result.error().message};
-    result = {};
-  }
-  result = result ? restoration_ : result;
+  co_return co_await attachment_.adopt_vm(suspended.definition().vm(), suspended.detached_vm_state());
+}
+
+// Unless the adoption has ended, it may be waiting for a hypervisor that only a storage lease can continue.
+Task<Result<>> HostedGroup::reacquire_beside_adoption(Future<Result<>> adopted) {
+  const SuspendedGroup& suspended = life_cycle_.find_state<Reopening>()->suspended;
+  Result<> result = restoration_;
   if (result) {
-    result = co_await reacquire_disks(suspended.is_live()
-                                          ? attachment_.get_disks().reacquire_after_crash()
-                                          : attachment_.get_ownership().reacquire_after_restart(
-                                                Epoch(suspended.epoch()), suspended.checkpoints()));
+    co_await repeat_revocation();
+    result = co_await (suspended.is_live() ? attachment_.get_disks().reacquire_after_crash()
+                                           : attachment_.get_ownership().reacquire_after_restart(
+                                                 Epoch(suspended.epoch()), suspended.checkpoints()));
   }
+  TaskScope loss_watch;
+  loss_watch.spawn([this, is_owner = result.has_value()]() -> Task<> {
+    if (is_owner) {
+      co_await attachment_.get_ownership().wait_until_lost();
+    }
+    attachment_.get_run_lease().get_deadline()->revoke();
+  });
+  // Awaited also after a failure, so that the VM is killed.
+  if (const Result<> adoption = co_await adopted.wait(); !adoption) {
+    // As after a crash of the guest, the group stays until it is closed, which flushes its dirty data.
+    vm_exit_ = {.reason = "it was lost in a restart of the host's daemon: " + adoption.error().message};
+  }
+  co_return result;
+}
+
+// Storage may show the RESUMED record of a destination that has accepted the previous daemon's revocation.
+Task<> HostedGroup::repeat_revocation() {
+  const SuspendedGroup& suspended = life_cycle_.find_state<Reopening>()->suspended;
+  ownership::OwnershipGroup& group = attachment_.get_ownership();
+  const std::optional<ownership::RestartState> state = group.get_restart_state();
+  if (suspended.revoked_token() == 0 || !state || state->phase != ownership::RestartPhase::kInDoubt) {
+    co_return;
+  }
+  migration::DestinationClient destination(runtime_, suspended.outgoing(), suspended.revoked_token());
+  if (co_await destination.revoke_commit(
+          [&group] { return group.get_commit_probe().check_quorum_health(); }) &&
+      group.get_source().can_revoke_commit()) {
+    group.get_source().record_commit_revocation();
+  }
+}
+
+Task<Result<>> HostedGroup::reopen_after_adoption(Future<Result<>> adopted) {
+  const attachment::RunLease& lease = attachment_.get_run_lease();
+  while (!adopted.is_ready() && !lease.has_expired()) {
+    co_await adopted.wait_until(lease.get_deadline()->get_time());
+  }
+  if (adopted.is_ready() && !life_cycle_.find_state<Reopening>()->suspended.is_live()) {
+    CO_RETURN_IF_ERROR(co_await adopted.wait());
+  }
+  const Result<> result = co_await reacquire_disks(reacquire_beside_adoption(adopted));
   end_interrupted_handoff(result);
   if (result && attachment_.get_vm() != nullptr && !life_cycle_.is_end_requested()) {
     attachment_.get_vm()->continue_after_adoption();
@@ -379,6 +421,10 @@ Task<Result<>> HostedGroup::reacquire_disks(Task<Result<>> reacquisition) {
   close_watch.spawn([this]() -> Task<> {
     while (life_cycle_.get_end_request() != EndRequest::kClose) {
       co_await transition_requested_.wait();
+    }
+    // This ends a guest whose adoption is waiting.
+    if (attachment_.get_vm() == nullptr) {
+      attachment_.get_run_lease().get_deadline()->revoke();
     }
     co_await stop_clients();
   });

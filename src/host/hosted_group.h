@@ -102,7 +102,10 @@ class HostedGroup {
   void request_end(EndRequest request);
   Task<Result<>> acquire_disks(const wire::OpenGroupRequest& request);
   Task<Result<>> acquire_and_boot(wire::OpenGroupRequest request);
-  Task<Result<>> adopt_and_reacquire();
+  Task<Result<>> adopt_vm();
+  Task<Result<>> reopen_after_adoption(Future<Result<>> adopted);
+  Task<Result<>> reacquire_beside_adoption(Future<Result<>> adopted);
+  Task<> repeat_revocation();
   Task<Result<>> reacquire_disks(Task<Result<>> reacquisition);
   void end_interrupted_handoff(const Result<>& reacquired);
   void start_serving();

@@ -17,9 +17,9 @@
 #include "host/drivers/drivers.h"
 #include "host/drivers/socket_directory.h"
 #include "host/host.h"
-#include "host/launcher/core_dump.h"
 #include "host/launcher/launcher.h"
 #include "host/launcher/launcher_client.h"
+#include "host/launcher/reload_command.h"
 
 namespace handoff::host {
 namespace {
@@ -185,7 +185,8 @@ struct PendingCommands {
 
 Task<Result<>> serve_until_shutdown(daemon::Context& context, const launcher::LauncherClient& launcher,
                                     Host& host, CleanStop clean_stop, Duration hang_timeout) {
-  const Result<> started = co_await host.start(std::move(clean_stop));
+  const Result<> started =
+      co_await host.start(std::move(clean_stop), [&launcher] { launcher.announce_clients(); });
   exit_if_successor_failed(launcher, started);
   CO_RETURN_IF_ERROR(started);
   context.set_metrics_collector([&]() -> Task<MetricsSnapshot> {
@@ -342,11 +343,11 @@ int main(int argc, char** argv) {
   handoff::host::declare_options(definition.options, options, process_options);
   handoff::host::declare_driver_options(definition.options, driver_options);
   if (handoff::launcher::LauncherClient::has_launcher()) {
-    handoff::launcher::restrict_core_dumps();
     if (const handoff::Result<> connected = launcher.connect(); !connected) {
       return handoff::host::report_result(connected);
     }
     definition.inherits_lock = true;
+    definition.read_config = [&](const std::string& path) { return launcher.read_config(path); };
   } else {
     definition.launch =
         std::bind_front(handoff::launcher::run_launcher, std::vector<std::string>(argv + 1, argv + argc));

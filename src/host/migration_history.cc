@@ -47,15 +47,6 @@ std::string MigrationHistory::find_incoming_failure(MigrationId migration_id) co
   return found == incoming_failures_.end() ? "" : found->second;
 }
 
-void MigrationHistory::add_revocation(uint64_t destination_token) {
-  revoked_tokens_.push_front(destination_token);
-  revoked_tokens_.resize(std::min(revoked_tokens_.size(), kMaxOutcomeCount));
-}
-
-bool MigrationHistory::has_revocation(uint64_t destination_token) const {
-  return std::ranges::count(revoked_tokens_, destination_token) > 0;
-}
-
 void MigrationHistory::add_metrics(MetricsSnapshot& snapshot) const {
   for (const auto& [outcome, count] : outcome_counts_) {
     snapshot.add_counter("handoff_host_migrations_total", "Outgoing migration attempts.",

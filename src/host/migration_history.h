@@ -21,16 +21,12 @@ class MigrationHistory {
   // Why incoming migrations have failed, for a source whose request arrives afterwards. Empty if unknown.
   void add_incoming_failure(MigrationId migration_id, std::string cause);
   std::string find_incoming_failure(MigrationId migration_id) const;
-  // For a source that repeats its revocation.
-  void add_revocation(uint64_t destination_token);
-  bool has_revocation(uint64_t destination_token) const;
   void add_metrics(MetricsSnapshot& snapshot) const;
 
  private:
   std::map<MigrationId, wire::MigrationStatus> outcomes_;
   std::deque<MigrationId> insertion_order_;
   std::deque<std::pair<MigrationId, std::string>> incoming_failures_;
-  std::deque<uint64_t> revoked_tokens_;
   Condition outcome_added_;
   std::map<wire::MigrationOutcome, uint64_t> outcome_counts_;
   Histogram pauses_;

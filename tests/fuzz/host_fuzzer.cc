@@ -34,7 +34,7 @@ Task<> run_host(Runtime& runtime, std::string name) {
                        .socket_directory = "/",
                        .cache = {.capacity_bytes = 4 * kMiB},
                        .create_hypervisors = [](Runtime&, size_t) { return attachment::Hypervisors(); }});
-  require_success(co_await instance.start(host::CleanStop()));
+  require_success(co_await instance.start(host::CleanStop(), [] {}));
   co_await sleep_until(kNoDeadline);
 }
 

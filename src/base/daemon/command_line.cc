@@ -18,8 +18,11 @@ void declare_flags(CLI::App& parser, const OptionSet& option_set) {
   }
 }
 
-Result<> apply_config_file(const std::string& path, const OptionSet& option_set) {
-  ASSIGN_OR_RETURN(const config::Document document, config::Document::load_file(path));
+Result<> apply_config_file(const std::string& path, const Definition& definition,
+                           const OptionSet& option_set) {
+  ASSIGN_OR_RETURN(const std::string text,
+                   definition.read_config ? definition.read_config(path) : config::read_text_file(path));
+  ASSIGN_OR_RETURN(const config::Document document, config::Document::parse_text(text, path));
   for (const Option& option : option_set.get_options()) {
     std::string key = option.name;
     std::ranges::replace(key, '-', '_');
@@ -69,7 +72,7 @@ Result<CommandLine> parse_command_line(int argc, const char* const* argv, const 
   }
 
   if (!config_flag->empty()) {
-    RETURN_IF_ERROR(apply_config_file(config_flag->results().front(), option_set));
+    RETURN_IF_ERROR(apply_config_file(config_flag->results().front(), definition, option_set));
   }
   RETURN_IF_ERROR(apply_flags(parser, option_set));
   RETURN_IF_ERROR(finish_common_options(options));

@@ -45,6 +45,8 @@ struct Definition {
   // Runs on shard 0, with the data directory created and locked. Before it returns, it must destroy the
   // objects that it created on other shards, on those shards.
   std::function<Task<Result<>>(Context&)> run;
+  // Returns the contents of --config. If null, the file is read.
+  std::function<Result<std::string>(const std::string& path)> read_config;
   // If set, it runs instead of the daemon once the options are valid, and returns the exit code.
   std::function<Result<int>(const CommonOptions&)> launch;
   // The parent process holds the lock of the data directory.

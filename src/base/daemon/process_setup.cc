@@ -8,6 +8,7 @@
 
 #include "base/common/log.h"
 #include "base/common/log_thread.h"
+#include "base/daemon/crash_report.h"
 #include "base/uring/system_call.h"
 
 namespace handoff::daemon {
@@ -27,6 +28,7 @@ sigset_t get_shutdown_signals() {
 
 Result<> prepare_process() {
   umask(S_IRWXG | S_IRWXO);
+  replace_core_dumps();
   std::signal(SIGPIPE, SIG_IGN);
   // A write beyond RLIMIT_FSIZE then fails like any other.
   std::signal(SIGXFSZ, SIG_IGN);

@@ -10,8 +10,9 @@
 
 namespace handoff::daemon {
 
-// Sets umask 077, raises RLIMIT_NOFILE to its hard limit, ignores SIGPIPE and blocks SIGTERM and SIGINT.
-// Precondition: the process has one thread, so that every later thread inherits the signal mask.
+// Sets umask 077, disables core dumps, raises RLIMIT_NOFILE to its hard limit, ignores SIGPIPE and blocks
+// SIGTERM and SIGINT. Precondition: the process has one thread, so that every later thread inherits the
+// signal mask.
 Result<> prepare_process();
 
 inline std::string get_lock_path(const std::string& data_directory) {

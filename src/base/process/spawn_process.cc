@@ -19,6 +19,7 @@ namespace {
 // Prepared by the parent, because the child shares its memory and must not allocate.
 struct ChildSetup {
   const SubprocessOptions& options;
+  const char* program;
   std::vector<char*> arguments;
   std::vector<char*> environment;
   pid_t parent_pid;
@@ -57,7 +58,7 @@ bool set_child_descriptors(const ChildSetup& setup) {
 [[noreturn, gnu::noinline]] void execute_program(const ChildSetup& setup, int error_descriptor) {
   reset_signals();
   if (set_child_lifetime(setup) && set_child_descriptors(setup)) {
-    execvpe(setup.arguments.front(), setup.arguments.data(), setup.environment.data());
+    execvpe(setup.program, setup.arguments.data(), setup.environment.data());
   }
   const int error_number = errno;
   std::ignore = write(error_descriptor, &error_number, sizeof(error_number));
@@ -106,14 +107,14 @@ std::vector<std::string> make_environment(const std::map<std::string, std::strin
 
 }  // namespace
 
-Result<pid_t> spawn_process(const SubprocessOptions& options) {
+Result<pid_t> spawn_process(const SubprocessOptions& options, const std::string& program_path) {
   if (options.arguments.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "arguments must contain the program");
   }
   const std::vector<std::string> environment_entries = make_environment(options.environment);
   ASSIGN_OR_RETURN(auto environment, make_argument_vector(environment_entries));
   ASSIGN_OR_RETURN(auto arguments, make_argument_vector(options.arguments));
-  const std::string& program = options.arguments.front();
+  const std::string& program = program_path.empty() ? options.arguments.front() : program_path;
   const Descriptor input(open("/dev/null", O_RDONLY | O_CLOEXEC));
   RETURN_IF_ERROR(check_system_call(input.get(), "open", "/dev/null"));
   const Descriptor output(
@@ -126,8 +127,8 @@ Result<pid_t> spawn_process(const SubprocessOptions& options) {
   std::array<int, 2> error_pipe{};
   RETURN_IF_ERROR(check_system_call(pipe2(error_pipe.data(), O_CLOEXEC), "create pipe for", program));
   const Descriptor error_reader(error_pipe[0]);
-  const ChildSetup setup{options,  std::move(arguments), std::move(environment),
-                         getpid(), input.get(),          output.get()};
+  const ChildSetup setup{options,  program.c_str(), std::move(arguments), std::move(environment),
+                         getpid(), input.get(),     output.get()};
   ASSIGN_OR_RETURN(const pid_t pid, start_child(setup, Descriptor(error_pipe[1])));
 
   int error_number = 0;

@@ -13,6 +13,7 @@ struct TlsCredentials;
 class TlsContext {
  public:
   // Blocks. See load_tls_credentials. It accepts an expired certificate, which can be renewed later.
+  // Under a launcher, files that reload_files would reject do not replace the previous process's credentials.
   static Result<TlsContext> load(const TlsFiles& files);
 
   // Blocks. If the files have changed, later handshakes use them, and the result is true. Fails without an

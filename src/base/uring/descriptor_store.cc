@@ -1,10 +1,13 @@
 #include "base/uring/descriptor_store.h"
 
 #include <poll.h>
+#include <sys/mman.h>
 
 #include <climits>
+#include <utility>
 
 #include "base/uring/descriptor_passing.h"
+#include "base/uring/system_call.h"
 
 namespace handoff::uring {
 namespace {
@@ -23,6 +26,11 @@ void DescriptorStore::connect(SharedDescriptor connection, NamedDescriptors inhe
   const std::lock_guard lock(mutex_);
   connection_ = std::move(connection);
   unclaimed_ = std::move(inherited);
+}
+
+bool DescriptorStore::is_connected() const {
+  const std::lock_guard lock(mutex_);
+  return connection_ != nullptr;
 }
 
 SharedDescriptor DescriptorStore::claim_descriptor(const std::string& name) {
@@ -48,6 +56,18 @@ Result<> DescriptorStore::add_descriptor(const std::string& name, const Descript
   TEMP_FAILURE_RETRY(poll(&request, 1, -1));
   return send_descriptor(*connection_, std::as_bytes(std::span(name)), descriptor.get(),
                          "the descriptor store");
+}
+
+Result<> DescriptorStore::add_file(const std::string& name, std::string_view contents) {
+  if (!is_connected()) {
+    return {};
+  }
+  const Descriptor file(memfd_create("handoff-retained-file", MFD_CLOEXEC));
+  RETURN_IF_ERROR(check_system_call(file.get(), "create the memfd", name));
+  if (std::cmp_not_equal(write(file.get(), contents.data(), contents.size()), contents.size())) {
+    return make_error(ErrorCode::kNoSpace, "cannot write to the memfd {}: size={}", name, contents.size());
+  }
+  return add_descriptor(name, file);
 }
 
 // A failure means that the parent has exited, which removes every entry.

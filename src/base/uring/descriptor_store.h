@@ -22,11 +22,15 @@ class DescriptorStore {
   // `connection` is a Unix socket of type SOCK_SEQPACKET. `inherited` are the entries of earlier processes.
   void connect(SharedDescriptor connection, NamedDescriptors inherited);
 
+  bool is_connected() const;
+
   // Returns null unless an earlier process has added `name`, and this one has not claimed it.
   SharedDescriptor claim_descriptor(const std::string& name);
   NamedDescriptors list_unclaimed(std::string_view name_prefix) const;
   // Replaces an entry of the same name. The entry outlives this process once the call has returned.
   Result<> add_descriptor(const std::string& name, const Descriptor& descriptor);
+  // Adds a file in memory with `contents`. Without a parent, it has no effect.
+  Result<> add_file(const std::string& name, std::string_view contents);
   void remove_descriptor(const std::string& name);
 
  private:
@@ -34,6 +38,11 @@ class DescriptorStore {
   SharedDescriptor connection_;
   NamedDescriptors unclaimed_;
 };
+
+// Returns a path that opens the file of `descriptor` again, in any process that has the same number.
+inline std::string get_descriptor_path(const Descriptor& descriptor) {
+  return "/proc/self/fd/" + std::to_string(descriptor.get());
+}
 
 // The parent's side: applies the messages that have arrived on `connection` to `entries`, without blocking.
 void receive_store_updates(const Descriptor& connection, NamedDescriptors& entries);

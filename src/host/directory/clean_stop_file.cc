@@ -88,14 +88,27 @@ Result<> merge_stored_records(RecordStore& store, CleanStop& clean_stop) {
     groups->erase(std::remove_if(groups->begin(), groups->end(), is_stored), groups->end());
   }
   for (const auto& [key, contents] : records) {
+    const bool is_group = key != kHostRecordKey && key != kRevocationRecordKey;
     CleanStop host_record;
-    if (!(key == kHostRecordKey ? host_record.ParseFromString(contents)
-                                : clean_stop.add_groups()->ParseFromString(contents))) {
+    if (!(is_group ? clean_stop.add_groups()->ParseFromString(contents)
+                   : host_record.ParseFromString(contents))) {
       return make_error(ErrorCode::kCorruption, "cannot parse a stored record: key={}", key);
     }
     if (key == kHostRecordKey) {
       clean_stop.clear_stopped_incarnations();
-      clean_stop.MergeFrom(host_record);
+    } else if (key == kRevocationRecordKey) {
+      clean_stop.clear_revoked_tokens();
+    }
+    clean_stop.MergeFrom(host_record);
+  }
+  auto& groups = *clean_stop.mutable_groups();
+  for (auto group = groups.begin(); group != groups.end();) {
+    if (group->incoming_token() != 0 &&
+        std::ranges::count(clean_stop.revoked_tokens(), group->incoming_token()) > 0) {
+      store.erase_record(group->definition().layout().group_id());
+      group = groups.erase(group);
+    } else {
+      ++group;
     }
   }
   return {};

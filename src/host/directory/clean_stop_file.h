@@ -32,7 +32,10 @@ Task<Result<>> remove_clean_stop(FileSystem& file_system, std::string data_direc
 
 // The RecordStore has a CleanStop without groups under this key, and a SuspendedGroup under each group's ID.
 inline constexpr uint64_t kHostRecordKey = 0;
-// Adds the initial records of `store`, which are newer than the file of `clean_stop`.
+// A CleanStop with only revoked_tokens.
+inline constexpr uint64_t kRevocationRecordKey = UINT64_MAX;
+// Adds the initial records of `store`, which are newer than the file of `clean_stop`. It erases those of
+// revoked handoffs.
 Result<> merge_stored_records(RecordStore& store, CleanStop& clean_stop);
 
 ClientSettings get_client_settings(const HostOptions& options, size_t shard_count);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sched.h>
 #include <sys/auxv.h>
 #include <sys/mman.h>
 #include <sys/signalfd.h>
@@ -17,7 +18,6 @@
 #include "base/common/log_thread.h"
 #include "base/common/units.h"
 #include "base/daemon/process_setup.h"
-#include "base/process/proc_files.h"
 #include "base/process/process_handle.h"
 #include "base/process/spawn_process.h"
 #include "base/uring/system_call.h"
@@ -31,14 +31,12 @@ using uring::check_system_call;
 using uring::Descriptor;
 using uring::SharedDescriptor;
 
-constexpr char kMemoryName[] = "handoff-launcher";
 // For a daemon that replaces another. The first one has no guests that could wait for it.
 constexpr Duration kStartTimeout = 30s;
 // From SIGABRT to SIGKILL.
 constexpr Duration kCoreDumpTimeout = 1s;
 // For the daemon of a killed launcher, which releases its memory before its lock.
 constexpr Duration kPreviousDaemonTimeout = 10s;
-constexpr Duration kReloadTimeout = 1min;
 constexpr Duration kPollInterval = 5ms;
 
 TimePoint read_time() { return TimePoint::clock::now(); }
@@ -127,8 +125,8 @@ class Launcher {
       const std::string cause = !exit      ? exit.error().message
                                 : has_hung ? ended->hang_cause
                                            : describe_exit(*exit);
-      // Until a daemon has served, there is nothing to keep, and a failure is probably one of the options.
-      if (state_.start_count == 0 && !state_.is_serving) {
+      // Until then there is nothing to keep, and a failure is probably one of the options.
+      if (!state_.has_clients) {
         return exit && exit->exit_code ? Result<int>(*exit->exit_code)
                                        : make_error(ErrorCode::kInternal, "{}", cause);
       }
@@ -198,7 +196,11 @@ class Launcher {
     for (const auto& [name, descriptor] : inherited) {
       options.inherited_descriptors.push_back(descriptor->get());
     }
-    ASSIGN_OR_RETURN(const pid_t pid, uring::spawn_process(options));
+    const auto program = inherited.find(kRetainedProgramName);
+    const bool is_retained = program != inherited.end() && state_.should_use_retained_files();
+    ASSIGN_OR_RETURN(
+        const pid_t pid,
+        uring::spawn_process(options, is_retained ? uring::get_descriptor_path(*program->second) : ""));
     Result<uring::ProcessHandle> process = uring::ProcessHandle::open(pid);
     if (!process) {
       kill(pid, SIGKILL);
@@ -208,11 +210,13 @@ class Launcher {
     daemon_.emplace(std::move(*process), std::move(connection));
     if (stop_signal_count_ > 0) {
       send_command(Command::kStop);
+    } else if (std::exchange(has_pending_reload_, false)) {
+      send_command(Command::kReload);
     }
     return {};
   }
 
-  // Without a daemon, the next one is the installed program, and gets a pending stop.
+  // Without a daemon, start_daemon sends the command to the next one.
   void send_command(Command command) const {
     if (daemon_) {
       send(daemon_->connection->get(), &command, sizeof(command), MSG_NOSIGNAL | MSG_DONTWAIT);
@@ -240,6 +244,7 @@ class Launcher {
 
   void handle_signal(int signal_number) {
     if (signal_number == SIGUSR2) {
+      has_pending_reload_ = !daemon_;
       send_command(Command::kReload);
     } else if (signal_number != SIGCONT) {
       ++stop_signal_count_;
@@ -295,24 +300,9 @@ class Launcher {
   uring::NamedDescriptors descriptors_;
   RestartPolicy policy_;
   int stop_signal_count_ = 0;
+  bool has_pending_reload_ = false;
   std::optional<DaemonProcess> daemon_;
 };
-
-Result<const SharedState*> open_shared_state(pid_t pid) {
-  const std::string directory = fmt::format("/proc/{}/fd", pid);
-  ASSIGN_OR_RETURN(const std::vector<int> numbers, uring::list_numeric_entries(directory));
-  for (const int number : numbers) {
-    const std::string path = fmt::format("{}/{}", directory, number);
-    std::error_code ignored;
-    if (std::filesystem::read_symlink(path, ignored) == fmt::format("/memfd:{} (deleted)", kMemoryName)) {
-      const Descriptor memory(open(path.c_str(), O_RDWR | O_CLOEXEC));
-      RETURN_IF_ERROR(check_system_call(memory.get(), "open", path));
-      return map_shared_state(memory);
-    }
-  }
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "pid={} is not the launcher of a handoff-host; restart version 0.2.0 instead", pid);
-}
 
 }  // namespace
 
@@ -321,10 +311,13 @@ Result<int> run_launcher(std::vector<std::string> arguments, const daemon::Commo
   RETURN_IF_ERROR(daemon::prepare_process());
   ASSIGN_OR_RETURN(SharedDescriptor signals, open_signal_descriptor());
   start_log_thread();
+  // The end of this thread kills the daemon. With a descriptor table of its own, it first closes the kill
+  // pipes, so that no guest sees its connections close.
+  RETURN_IF_ERROR(check_system_call(unshare(CLONE_FILES), "unshare", "the descriptor table"));
   uring::NamedDescriptors descriptors;
   ASSIGN_OR_RETURN(descriptors[make_lock_name(options.data_directory)],
                    lock_for_daemons(options.data_directory));
-  const auto memory = std::make_shared<Descriptor>(memfd_create(kMemoryName, MFD_CLOEXEC));
+  const auto memory = std::make_shared<Descriptor>(memfd_create(kSharedMemoryName, MFD_CLOEXEC));
   RETURN_IF_ERROR(check_system_call(memory->get(), "create", kSharedStateName));
   ASSIGN_OR_RETURN(SharedState* const state, map_shared_state(*memory));
   state->format_version = SharedState::kFormatVersion;
@@ -333,31 +326,6 @@ Result<int> run_launcher(std::vector<std::string> arguments, const daemon::Commo
   arguments.insert(arguments.begin(),
                    reinterpret_cast<const char*>(getauxval(AT_EXECFN)));  // NOLINT(performance-no-int-to-ptr)
   return Launcher(std::move(arguments), std::move(signals), *state, std::move(descriptors)).run_daemons();
-}
-
-Result<> reload_daemon(pid_t pid) {
-  ASSIGN_OR_RETURN(const uring::ProcessHandle launcher, uring::ProcessHandle::open(pid));
-  ASSIGN_OR_RETURN(const SharedState* const state, open_shared_state(pid));
-  const uint64_t initial_start_count = state->start_count;
-  const uint64_t initial_crash_count = state->crash_count;
-  const uint64_t initial_refusal_count = state->refusal_count;
-  RETURN_IF_ERROR(launcher.send_signal(SIGUSR2));
-  const TimePoint deadline = read_time() + kReloadTimeout;
-  while (state->start_count == initial_start_count || !state->is_serving) {
-    if (state->refusal_count != initial_refusal_count) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "the daemon has refused the reload, and serves on: {}", state->refusal_cause.data());
-    }
-    if (state->crash_count != initial_crash_count) {
-      return make_error(ErrorCode::kInternal,
-                        "the daemon has failed, and the launcher keeps restarting it; its log has the cause");
-    }
-    if (launcher.has_exited(kPollInterval) || read_time() > deadline) {
-      return make_error(ErrorCode::kTimeout, "no new daemon of pid={} has started to serve; see its log",
-                        pid);
-    }
-  }
-  return {};
 }
 
 }  // namespace handoff::launcher

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <sys/types.h>
-
 #include <string>
 #include <vector>
 
@@ -15,9 +13,5 @@ namespace handoff::launcher {
 // hangs. SIGTERM and SIGINT stop the daemon, and SIGUSR2 replaces it with the program that is installed now.
 // Returns the exit code of this process. Precondition: the process has one thread.
 Result<int> run_launcher(std::vector<std::string> arguments, const daemon::CommonOptions& options);
-
-// Sends SIGUSR2 to the launcher `pid`, and returns when its next daemon serves. Fails without an effect if
-// the process is no launcher.
-Result<> reload_daemon(pid_t pid);
 
 }  // namespace handoff::launcher

@@ -2,11 +2,14 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 
 #include <csignal>
 #include <cstdlib>
 
+#include "base/common/log.h"
+#include "base/config/document.h"
 #include "base/uring/system_call.h"
 
 namespace handoff::launcher {
@@ -30,6 +33,8 @@ bool LauncherClient::has_launcher() { return std::getenv(kDescriptorsVariable) !
 Result<> LauncherClient::connect() {
   ASSIGN_OR_RETURN(uring::NamedDescriptors descriptors, parse_descriptors(std::getenv(kDescriptorsVariable)));
   unsetenv(kDescriptorsVariable);
+  // The retained program is executed by its descriptor, whose number would be the process's name.
+  prctl(PR_SET_NAME, program_invocation_short_name);
   // A tool that signals by name reaches both processes.
   std::signal(SIGUSR2, SIG_IGN);
   const auto connection = descriptors.extract(kConnectionName);
@@ -49,6 +54,23 @@ Result<> LauncherClient::connect() {
   RETURN_IF_ERROR(uring::check_system_call(launcher_stat_->get(), "open", path));
   uring::DescriptorStore::get_instance().connect(connection_, std::move(descriptors));
   return {};
+}
+
+Result<std::string> LauncherClient::read_config(const std::string& path) {
+  const uring::SharedDescriptor retained =
+      uring::DescriptorStore::get_instance().claim_descriptor(kRetainedConfigName);
+  const bool is_retained = retained && state_->should_use_retained_files();
+  ASSIGN_OR_RETURN(config_text_,
+                   config::read_text_file(is_retained ? uring::get_descriptor_path(*retained) : path));
+  return *config_text_;
+}
+
+Result<> LauncherClient::retain_files() const {
+  uring::DescriptorStore& store = uring::DescriptorStore::get_instance();
+  RETURN_IF_ERROR(config_text_ ? store.add_file(kRetainedConfigName, *config_text_) : Result<>());
+  const uring::Descriptor program(open("/proc/self/exe", O_PATH | O_CLOEXEC));
+  RETURN_IF_ERROR(uring::check_system_call(program.get(), "open", "/proc/self/exe"));
+  return store.add_descriptor(kRetainedProgramName, program);
 }
 
 Result<> LauncherClient::check_lock(const std::string& data_directory) const {
@@ -77,11 +99,20 @@ std::jthread LauncherClient::start_monitoring(std::vector<Runtime*> runtimes, Du
   for (size_t index = 0; index < runtimes.size(); ++index) {
     state_->heartbeats.at(index).thread_id = getpid();
   }
+  if (const Result<> retained = retain_files(); !retained) {
+    log_warning("a crash would start the installed program and config: error={}", retained.error().message);
+    uring::DescriptorStore::get_instance().remove_descriptor(kRetainedConfigName);
+    uring::DescriptorStore::get_instance().remove_descriptor(kRetainedProgramName);
+  }
   state_->is_serving = true;
+  const TimePoint stable_time = TimePoint::clock::now() + kStableDuration;
   return std::jthread([=, this](const std::stop_token& stop) {
     for (TimePoint heartbeat_time; !stop.stop_requested();) {
       if (const TimePoint now = TimePoint::clock::now(); now >= heartbeat_time) {
         heartbeat_time = now + kHeartbeatInterval;
+        if (now >= stable_time) {
+          state_->stable_crash_count = state_->crash_count.load();
+        }
         for (size_t index = 0; index < runtimes.size(); ++index) {
           runtimes[index]->post(std::bind_front(send_heartbeat, std::ref(state_->heartbeats[index])));
         }

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/common/clock.h"
+#include "host/launcher/shared_state.h"
 
 namespace handoff::launcher {
 
@@ -27,7 +27,6 @@ class RestartPolicy {
   }
 
  private:
-  static constexpr Duration kStableDuration = 1s;
   static constexpr int kImmediateRestartCount = 2;
   static constexpr int kMaxLoopLength = 16;
   static constexpr Duration kInitialDelay = 25ms;

@@ -19,11 +19,20 @@ namespace handoff::launcher {
 inline constexpr char kDescriptorsVariable[] = "HANDOFF_LAUNCHER_DESCRIPTORS";
 inline constexpr char kConnectionName[] = "launcher.connection";
 inline constexpr char kSharedStateName[] = "launcher.state";
+// Of its memfd.
+inline constexpr char kSharedMemoryName[] = "handoff-launcher";
+// The executable and the contents of --config of the last daemon that has served.
+inline constexpr char kRetainedProgramName[] = "retained.program";
+inline constexpr char kRetainedConfigName[] = "retained.config";
 inline std::string make_lock_name(const std::string& data_directory) { return "lock." + data_directory; }
 
 // The daemon's exit code after Command::kReload.
 inline constexpr int kReloadExitCode = 75;
 inline constexpr Duration kHeartbeatInterval = 250ms;
+// A daemon that serves for this long ends a crash loop.
+inline constexpr Duration kStableDuration = 1s;
+// In a crash loop, one in this many daemons has the installed program and config.
+inline constexpr uint64_t kCrashLoopPeriod = 4;
 
 // The launcher's messages on the connection of the DescriptorStore.
 enum class Command : char { kStop = 'S', kReload = 'R' };
@@ -62,6 +71,16 @@ struct SharedState {
   std::atomic<uint64_t> refusal_count;
   // Null-terminated.
   std::array<char, 256> refusal_cause;
+  // A daemon may have adopted guests or acknowledged a write.
+  std::atomic<bool> has_clients;
+  // crash_count when a daemon had last served for kStableDuration.
+  std::atomic<uint64_t> stable_crash_count;
+
+  // Whether the next daemon has the retained program and config instead of the installed files. A crash loop
+  // also tries those files, in which the operator may have corrected its cause.
+  bool should_use_retained_files() const {
+    return crash_cause.front() != 0 && (crash_count - stable_crash_count) % kCrashLoopPeriod != 0;
+  }
 };
 
 // It extends the memory of an earlier version's launcher. The mapping is never removed.

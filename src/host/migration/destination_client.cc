@@ -8,18 +8,24 @@ namespace {
 
 constexpr Duration kRequestTimeout = 3s;
 constexpr Duration kAbortTimeout = 500ms;
+// A destination that leaves a revocation unanswered for this long counts as failed. Equal to the controller's
+// default takeover grace period, within which the nodes of a network outage are expected to return.
+constexpr Duration kRevocationTimeout = 10s;
+constexpr Duration kRevocationRetryInterval = 50ms;
 // A bridge delays a new port for twice its forward delay, which is at most 30 s, and its timers can be late.
 constexpr Duration kNetworkTimeout = 75s;
 constexpr Duration kNetworkPollInterval = 100ms;
 
 }  // namespace
 
-DestinationClient::DestinationClient(Runtime& runtime, const wire::StartMigrationRequest& request)
+DestinationClient::DestinationClient(Runtime& runtime, const wire::StartMigrationRequest& request,
+                                     uint64_t destination_token)
     : client_(runtime, {request.destination_address(),
                         wire::get_group_shard_key(GroupId(request.layout().group_id())),
                         {Role::kHost, request.destination_host()}}) {
   id_.set_migration_id(request.migration_id());
   id_.set_group_id(request.layout().group_id());
+  id_.set_destination_token(destination_token);
 }
 
 Failure DestinationClient::describe_failure(const Error& error) const {
@@ -127,10 +133,19 @@ Task<Result<CommitResponse>> DestinationClient::commit_handoff(wire::CommitReque
   co_return response;
 }
 
-Task<Result<bool>> DestinationClient::revoke_commit() {
-  CO_ASSIGN_OR_RETURN(const auto response,
-                      co_await call_destination(wire::kRevokeCommit, id_, kRequestTimeout));
-  co_return response.is_revoked();
+Task<bool> DestinationClient::revoke_commit(std::function<bool()> is_storage_reachable) {
+  for (TimePoint deadline = get_time() + kRevocationTimeout; get_time() < deadline;) {
+    if (const auto response = co_await call_destination(wire::kRevokeCommit, id_, kRequestTimeout)) {
+      co_return response->is_revoked();
+    }
+    // An unanswered request is no evidence of the destination's failure while the source itself is
+    // partitioned.
+    if (!is_storage_reachable()) {
+      deadline = get_time() + kRevocationTimeout;
+    }
+    co_await sleep_for(kRevocationRetryInterval);
+  }
+  co_return false;
 }
 
 Task<std::string> DestinationClient::abort_handoff() {

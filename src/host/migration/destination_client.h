@@ -15,8 +15,11 @@ struct CommitResponse {
 // The source's connection to the destination of one handoff.
 class DestinationClient {
  public:
-  DestinationClient(Runtime& runtime, const wire::StartMigrationRequest& request);
+  // destination_token is that of a handoff which an earlier process has prepared, or 0.
+  DestinationClient(Runtime& runtime, const wire::StartMigrationRequest& request,
+                    uint64_t destination_token = 0);
 
+  uint64_t get_token() const { return id_.destination_token(); }
   // It must succeed before any other call.
   Task<Result<>> prepare_handoff(wire::PrepareRequest request);
   // Waits until the destination passes the guest's packets, and meanwhile keeps the cause in wait_reason.
@@ -37,8 +40,9 @@ class DestinationClient {
   Task<Result<bool>> reserve_switchover(bool is_needed);
   Task<Result<wire::ScheduleCopyResponse>> schedule_copy(wire::CopyDemand demand);
   Task<Result<CommitResponse>> commit_handoff(wire::CommitRequest request);
-  // Returns whether the destination has promised never to resume.
-  Task<Result<bool>> revoke_commit();
+  // Returns whether the destination has promised never to resume. It repeats the request for as long as a
+  // live destination may be silent, which does not count while is_storage_reachable returns false.
+  Task<bool> revoke_commit(std::function<bool()> is_storage_reachable);
   // Best effort: a destination that misses it aborts after its idle timeout.
   // Returns the destination's own error, or an empty string.
   Task<std::string> abort_handoff();

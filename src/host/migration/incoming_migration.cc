@@ -201,16 +201,16 @@ std::string IncomingMigration::describe_failure(const Error& cause) const {
 
 void IncomingMigration::request_abort(Error cause) { decision_.set_value(Failure(std::move(cause))); }
 
-bool IncomingMigration::try_revoke_commit() {
-  if (recorded_.is_ready() || !attachment_.get_ownership().get_destination().check_can_abort()) {
-    return false;
-  }
+bool IncomingMigration::can_revoke_commit() const {
+  return !recorded_.is_ready() && attachment_.get_ownership().get_destination().check_can_abort();
+}
+
+void IncomingMigration::revoke_commit() {
   const Error cause{ErrorCode::kCancelled, "the source revoked the commit"};
   set_resuming(false);
   steps_.cancel_all();
   request_abort(cause);
   recorded_.set_value(Failure(cause));
-  return true;
 }
 
 Task<Result<>> IncomingMigration::run_until_commit() {

@@ -53,8 +53,10 @@ class IncomingMigration {
   void request_abort(Error cause);
   // Returns the message of an earlier failure, or that of `cause`, with the errors that the VM has reported.
   std::string describe_failure(const Error& cause) const;
-  // Also aborts after the commit, while the RESUMED record is in flight. Returns false if that is too late.
-  bool try_revoke_commit();
+  // Also aborts after the commit, while the RESUMED record is in flight.
+  // Precondition: can_revoke_commit().
+  void revoke_commit();
+  bool can_revoke_commit() const;
   // Gets its value before the resume result.
   Future<wire::CommitDetails> get_commit_details() const { return commit_details_; }
 

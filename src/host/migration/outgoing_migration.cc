@@ -17,9 +17,6 @@ constexpr Duration kMaxOptionDuration = 24h;
 // Added to the longest time for which a live source sends no request.
 constexpr Duration kIdleTimeoutMargin = 2s;
 constexpr Duration kCommitRetryInterval = 50ms;
-// A destination that leaves a revocation unanswered for this long counts as failed. Equal to the controller's
-// default takeover grace period, within which the nodes of a network outage are expected to return.
-constexpr Duration kRevocationTimeout = 10s;
 // A running hypervisor answers a command sooner.
 constexpr Duration kMinFreezeDuration = 5ms;
 // A live destination answers at the pause deadline, and its answer gets this fraction of the deadline to
@@ -55,10 +52,12 @@ Result<> resolve_options(wire::MigrationOptions& options) {
 
 OutgoingMigration::OutgoingMigration(Runtime& runtime, attachment::Attachment& attachment,
                                      wire::StartMigrationRequest request,
-                                     std::function<Task<>()> wait_for_writeback_slot)
+                                     std::function<Task<>()> wait_for_writeback_slot,
+                                     std::function<void()> before_revocation)
     : attachment_(attachment),
       request_(std::move(request)),
       wait_for_writeback_slot_(std::move(wait_for_writeback_slot)),
+      before_revocation_(std::move(before_revocation)),
       limiter_(std::make_shared<BandwidthLimiter>(request_.options().max_bytes_per_second(),
                                                   attachment.get_environment().migration_limiter)),
       destination_(runtime, request_),
@@ -445,18 +444,10 @@ Task<OutgoingMigration::Decision> OutgoingMigration::commit_or_revoke() {
 
 // Storage is not consulted meanwhile: it may show the RESUMED record of a destination that has aborted.
 Task<bool> OutgoingMigration::revoke_commit() {
-  for (TimePoint deadline = get_time() + kRevocationTimeout; get_time() < deadline;) {
-    if (const Result<bool> is_revoked = co_await destination_.revoke_commit()) {
-      co_return *is_revoked;
-    }
-    // An unanswered request is no evidence of the destination's failure while the source itself is
-    // partitioned.
-    if (!attachment_.get_ownership().get_commit_probe().check_quorum_health()) {
-      deadline = get_time() + kRevocationTimeout;
-    }
-    co_await sleep_for(kCommitRetryInterval);
-  }
-  co_return false;
+  revoked_token_ = destination_.get_token();
+  before_revocation_();
+  return destination_.revoke_commit(
+      [this] { return attachment_.get_ownership().get_commit_probe().check_quorum_health(); });
 }
 
 // The outcome is PENDING if the destination answers at the pause deadline that it has not resumed.

@@ -14,9 +14,10 @@ Result<> resolve_options(wire::MigrationOptions& options);
 class OutgoingMigration {
  public:
   // Preconditions: `attachment` is the owner, and request.options passed resolve_options.
-  // The disks start to converge when the task of wait_for_writeback_slot ends.
+  // The disks start to converge when the task of wait_for_writeback_slot ends. before_revocation is called
+  // when get_revoked_token has changed.
   OutgoingMigration(Runtime& runtime, attachment::Attachment& attachment, wire::StartMigrationRequest request,
-                    std::function<Task<>()> wait_for_writeback_slot);
+                    std::function<Task<>()> wait_for_writeback_slot, std::function<void()> before_revocation);
 
   // After COMPLETED the caller must destroy the attachment. After FAILED it has lost its ownership or its VM.
   // After any other outcome, the attachment is the owner and its VM runs.
@@ -29,6 +30,8 @@ class OutgoingMigration {
   MigrationId get_id() const { return MigrationId(request_.migration_id()); }
   const wire::StartMigrationRequest& get_request() const { return request_; }
   bool has_started_releasing() const { return status_.phase() >= wire::MIGRATION_PHASE_RELEASE; }
+  // The destination's token once a revocation may have been sent, or else 0.
+  uint64_t get_revoked_token() const { return revoked_token_; }
   wire::MigrationStatus get_status() const;
 
  private:
@@ -70,6 +73,7 @@ class OutgoingMigration {
   attachment::Attachment& attachment_;
   wire::StartMigrationRequest request_;
   std::function<Task<>()> wait_for_writeback_slot_;
+  std::function<void()> before_revocation_;
   wire::MigrationStatus status_;
   TimePoint phase_start_time_ = get_time();
   std::optional<TimePoint> pause_start_time_;
@@ -84,6 +88,7 @@ class OutgoingMigration {
   wire::CommitRequest commit_request_;
   Future<bool> resumption_reported_;
   bool is_commit_revocable_ = true;
+  uint64_t revoked_token_ = 0;
   // Set once: COMPLETED means commit, and every other outcome means abort.
   Future<Decision> decision_;
   // Of this migration, within the limit of the host.

@@ -170,14 +170,16 @@ Task<Result<Reply<wire::GroupStatus>>> commit_handoff(GroupTable& table, Call<wi
   co_return make_commit_reply(group->get_status(), details);
 }
 
-Task<Result<Reply<wire::RevokeCommitResponse>>> revoke_commit(GroupTable& table, Call<wire::HandoffId> call) {
+Task<Result<Reply<wire::RevokeCommitResponse>>> revoke_commit(GroupTable& table, RevocationList& revocations,
+                                                              Call<wire::HandoffId> call) {
   const uint64_t token = call.message.destination_token();
   if (const auto incoming = find_incoming(table, call.message);
-      incoming && (*incoming)->try_revoke_commit()) {
-    table.get_history().add_revocation(token);
+      incoming && (*incoming)->can_revoke_commit()) {
+    revocations.add_token(token);
+    (*incoming)->revoke_commit();
   }
   Reply<wire::RevokeCommitResponse> reply;
-  reply.message.set_is_revoked(table.get_history().has_revocation(token));
+  reply.message.set_is_revoked(revocations.has_token(token));
   co_return reply;
 }
 
@@ -212,18 +214,27 @@ std::unique_ptr<Listener> divert_memory_channels(std::unique_ptr<Listener> liste
       });
 }
 
-void register_handoff_requests(rpc::Server& server, GroupTable& table,
-                               std::function<bool(GroupId)> is_local_group) {
-  server.register_handler(wire::kPrepareHandoff,
-                          [&table, is_local_group](
-                              Call<wire::PrepareRequest> call) -> Task<Result<Reply<wire::PrepareResponse>>> {
-                            if (!is_local_group(GroupId(call.message.layout().group_id()))) {
-                              co_return make_error(ErrorCode::kInvalidArgument,
-                                                   "the connection's shard key does not match group_id={}",
-                                                   call.message.layout().group_id());
-                            }
-                            co_return co_await prepare_handoff(table, std::move(call.message));
-                          });
+void register_handoff_requests(rpc::Server& server, GroupTable& table, RevocationList& revocations,
+                               uint64_t incarnation, std::function<bool(GroupId)> is_local_group) {
+  server.register_handler(
+      wire::kPrepareHandoff,
+      [&table, incarnation,
+       is_local_group](Call<wire::PrepareRequest> call) -> Task<Result<Reply<wire::PrepareResponse>>> {
+        if (!is_local_group(GroupId(call.message.layout().group_id()))) {
+          co_return make_error(ErrorCode::kInvalidArgument,
+                               "the connection's shard key does not match group_id={}",
+                               call.message.layout().group_id());
+        }
+        // The controller may have withdrawn the migration, or cordoned the host, in the memory of that
+        // process.
+        if (const uint64_t known = call.message.known_status().incarnation();
+            known != 0 && known != incarnation) {
+          co_return make_error(ErrorCode::kFailedPrecondition,
+                               "its daemon has restarted since migration_id={} was issued",
+                               call.message.migration_id());
+        }
+        co_return co_await prepare_handoff(table, std::move(call.message));
+      });
   server.register_handler(wire::kUpdateCache, std::bind_front(update_cache, std::ref(table)));
   server.register_handler(wire::kWriteMemoryStream, std::bind_front(write_memory_stream, std::ref(table)));
   server.register_handler(wire::kReadMemoryStream, std::bind_front(read_memory_stream, std::ref(table)));
@@ -241,7 +252,8 @@ void register_handoff_requests(rpc::Server& server, GroupTable& table,
   server.register_handler(wire::kScheduleCopy, std::bind_front(schedule_copy, std::ref(table)));
   server.register_handler(wire::kAcquireHandoff, std::bind_front(acquire_handoff, std::ref(table)));
   server.register_handler(wire::kCommitHandoff, std::bind_front(commit_handoff, std::ref(table)));
-  server.register_handler(wire::kRevokeCommit, std::bind_front(revoke_commit, std::ref(table)));
+  server.register_handler(wire::kRevokeCommit,
+                          std::bind_front(revoke_commit, std::ref(table), std::ref(revocations)));
   server.register_handler(wire::kAbortHandoff, std::bind_front(abort_handoff, std::ref(table)));
 }
 

@@ -2,6 +2,9 @@
 
 #include <fcntl.h>
 
+#include <map>
+#include <mutex>
+
 #include "base/uring/descriptor_store.h"
 #include "base/uring/system_call.h"
 
@@ -18,12 +21,29 @@ std::string make_end_name(const std::string& label, size_t end_index) {
   return fmt::format("{}{}.{}", kPipeNamePrefix, label, end_index);
 }
 
-// The last copy of the result removes the store's entry.
-SharedDescriptor bind_to_store_entry(SharedDescriptor end, std::string name) {
-  const uring::Descriptor* pointer = end.get();
-  return {pointer, [end = std::move(end), name = std::move(name)](const uring::Descriptor* /*pointer*/) {
-            DescriptorStore::get_instance().remove_descriptor(name);
-          }};
+// Adds `end` to the store until the last copy of the result is destroyed, unless a later call has replaced
+// it: a label is a PID, which a new guest may have while the pipe of an exited one still exists.
+Result<std::shared_ptr<const void>> add_store_entry(std::string name, const uring::Descriptor& end) {
+  struct Entries {
+    std::mutex mutex;
+    std::map<std::string, const void*> owners;
+  };
+  // Never destroyed, like the store.
+  static auto* const kEntries = new Entries;
+  const auto remove_entry = [](const std::string* owned_name) {
+    const std::unique_ptr<const std::string> owner(owned_name);
+    const std::lock_guard lock(kEntries->mutex);
+    if (const auto entry = kEntries->owners.find(*owner);
+        entry != kEntries->owners.end() && entry->second == owner.get()) {
+      kEntries->owners.erase(entry);
+      DescriptorStore::get_instance().remove_descriptor(*owner);
+    }
+  };
+  const std::shared_ptr<const std::string> owner(new std::string(std::move(name)), remove_entry);
+  const std::lock_guard lock(kEntries->mutex);
+  RETURN_IF_ERROR(DescriptorStore::get_instance().add_descriptor(*owner, end));
+  kEntries->owners[*owner] = owner.get();
+  return std::shared_ptr<const void>(owner);
 }
 
 }  // namespace
@@ -52,12 +72,18 @@ Result<> KillPipe::arm(pid_t pid, const std::string& label) {
   const std::string subject = fmt::format("the kill pipe of pid={}", pid);
   DescriptorStore& store = DescriptorStore::get_instance();
   ends_ = {};
+  store_entries_ = {};
   std::array ends{store.claim_descriptor(make_end_name(label, 0)),
                   store.claim_descriptor(make_end_name(label, 1))};
   if (!ends[0] || !ends[1]) {
     std::array<int, 2> numbers{};
     RETURN_IF_ERROR(check_system_call(pipe2(numbers.data(), O_CLOEXEC), "create", subject));
     ends = {std::make_shared<uring::Descriptor>(numbers[0]), std::make_shared<uring::Descriptor>(numbers[1])};
+  }
+  // Stored first, because a crash of this process would close an armed end.
+  ends_ = ends;
+  for (size_t index = 0; index < ends.size(); ++index) {
+    ASSIGN_OR_RETURN(store_entries_[index], add_store_entry(make_end_name(label, index), *ends[index]));
   }
   const std::array<std::pair<int, int>, 3> settings{
       {{F_SETOWN, pid}, {F_SETSIG, signal_number_}, {F_SETFL, O_ASYNC}}};
@@ -66,9 +92,9 @@ Result<> KillPipe::arm(pid_t pid, const std::string& label) {
       RETURN_IF_ERROR(check_system_call(fcntl(end->get(), command, value), "configure", subject));
     }
   }
-  for (size_t index = 0; index < ends.size(); ++index) {
-    ends_[index] = bind_to_store_entry(ends[index], make_end_name(label, index));
-    RETURN_IF_ERROR(store.add_descriptor(make_end_name(label, index), *ends[index]));
+  // The launcher's exit must send the signal before this process ends and closes the target's connections.
+  if (store.is_connected()) {
+    ends_[1].reset();
   }
   return {};
 }
@@ -79,6 +105,8 @@ Result<> KillPipe::disarm() {
       RETURN_IF_ERROR(check_system_call(fcntl(end->get(), F_SETFL, 0), "clear O_ASYNC of", "a kill pipe"));
     }
   }
+  // The launcher's end is still armed, so it must be closed first.
+  store_entries_[1].reset();
   return {};
 }
 

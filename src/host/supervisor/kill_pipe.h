@@ -31,6 +31,7 @@ class KillPipe {
  private:
   int signal_number_ = SIGKILL;
   std::array<uring::SharedDescriptor, 2> ends_;
+  std::array<std::shared_ptr<const void>, 2> store_entries_;
 };
 
 }  // namespace handoff::supervisor

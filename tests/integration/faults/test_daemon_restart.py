@@ -155,7 +155,10 @@ def test_a_reload_neither_flushes_nor_loses_the_cache_and_survives_a_broken_prog
     program = directory / "handoff-host"
     program.unlink()
     program.symlink_to(shutil.which("false"))
-    assert "keeps restarting it" in reload_daemon(cluster, exit_code=1).stderr
+    assert "the previous one was started again" in reload_daemon(cluster, exit_code=1).stderr
+    assert_cache_is_kept()
+    cluster.crash_daemon("host-0")
+    assert Path(f"/proc/{cluster.get_daemon_pid('host-0')}/comm").read_text() == "handoff-host\n"
     program.unlink()
     program.symlink_to(get_program_path("handoff-host"))
     assert_cache_is_kept()
@@ -168,7 +171,7 @@ def test_a_reload_refuses_a_process_that_is_no_launcher():
     assert "is not the launcher" in result.stderr
 
 
-def test_a_core_dump_has_no_data_of_a_disk(make_cluster):
+def test_a_crash_of_any_daemon_logs_its_stack_and_writes_no_core_dump(make_cluster):
     pattern = Path("/proc/sys/kernel/core_pattern").read_text()
     hard_limit = resource.getrlimit(resource.RLIMIT_CORE)[1]
     if not pattern.startswith("core") or hard_limit != resource.RLIM_INFINITY:
@@ -177,16 +180,14 @@ def test_a_core_dump_has_no_data_of_a_disk(make_cluster):
     cluster.directory.mkdir(mode=0o700)
     cluster.command[:0] = ["env", "--chdir", cluster.directory, "prlimit", "--core=unlimited"]
     cluster.start("--hosts", 1, *NO_WRITEBACK)
-    marker = random.randbytes(32)
     export = connect_to_export(cluster.attach_new_disk("data"))
-    export.pwrite(marker * (MIB // len(marker)), 0)
+    export.pwrite(random.randbytes(MIB), 0)
     export.flush()
-    export.pwrite(export.pread(MIB, 0), MIB)
     cluster.crash_daemon("host-0", signal.SIGABRT)
-    [path] = cluster.directory.glob("core*")
-    contents = path.read_bytes()
-    path.unlink()
-    assert contents.startswith(b"\x7fELF") and marker not in contents
+    cluster.kill_nodes("storage-0", "controller-0", signal_number=signal.SIGABRT)
+    assert not list(cluster.directory.glob("core*"))
+    for name in ["host-0", "storage-0", "controller-0"]:
+        assert "the stack of its thread" in (cluster.directory / f"logs/{name}.log").read_text()
 
 
 @pytest.mark.parametrize("host", ["host-0", "host-1"], ids=["source", "destination"])

@@ -46,7 +46,7 @@ class RunLeaseTest : public OwnershipTest {
         return hypervisors;
       };
       host::Host host(duplicate_node.get_runtimes(), options);
-      test::require_success(co_await host.start({}));
+      test::require_success(co_await host.start({}, [] {}));
       co_await sleep_until(kNoDeadline);
     });
   }

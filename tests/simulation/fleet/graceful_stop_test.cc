@@ -62,6 +62,15 @@ TEST_F(GracefulStopTest, WaitsForTheRunLeaseOfAWritableCatalog) {
   expect_uninterrupted_guest_after(kRestartDelay);
 }
 
+TEST_F(GracefulStopTest, ServesTheGuestForAsLongAsTheCatalogIsReadOnly) {
+  topology.partition_nodes(controllers.get_nodes(), storage.get_nodes());
+  EXPECT_FALSE(wait_for_exit(2min));
+  EXPECT_TRUE(is_served_on(vm, source));
+  topology.heal_partitions();
+  ASSERT_TRUE(wait_for_exit(30s));
+  expect_uninterrupted_guest_after(kRestartDelay);
+}
+
 TEST_F(GracefulStopTest, StopDuringTheReacquisitionGetsTheRunLease) {
   stop_gracefully(source);
   for (Duration delay = 100us; delay < 4ms; delay += 200us) {

@@ -50,7 +50,11 @@ TEST_F(RunLeaseTest, GracefulStopKeepsTheCopyRunningOnlyForTheRestartTimeout) {
 TEST_F(RunLeaseTest, GracefulStopThatTheControllerDidNotHearOfKeepsTheStorageLease) {
   partition_source(controllers.get_nodes());
   simulation.run_for(kLongOutage);
-  stop_gracefully(source);
+  const Future<bool> exited = source.request_stop();
+  simulation.run_for(kLongOutage);
+  ASSERT_FALSE(exited.is_ready());
+  EXPECT_TRUE(is_served_on(vm, source));
+  partition_source(storage.get_nodes());
   expect_replacement_beside_stopped_copy();
 }
 

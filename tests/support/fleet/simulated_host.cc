@@ -45,7 +45,7 @@ Task<> SimulatedHost::run_process() {
     require_success(host::merge_stored_records(*options_.record_store, clean_stop));
   }
   host::Host host(node_.get_runtimes(), options_);
-  require_success(co_await host.start(std::move(clean_stop)));
+  require_success(co_await host.start(std::move(clean_stop), [] {}));
 
   if (!co_await stop_requested_.wait()) {
     require_success(co_await host.prepare_reload());

@@ -7,6 +7,8 @@
 
 #include "base/common/sizes.h"
 #include "base/uring/descriptor.h"
+#include "host/directory/clean_stop_file.h"
+#include "host/directory/revocation_list.h"
 #include "tests/support/require_success.h"
 
 namespace handoff::host {
@@ -70,6 +72,24 @@ TEST_F(RecordStoreTest, FailedRefreshLeavesThePreviousRecord) {
   require_success(store->save_record(1, "previous"));
   EXPECT_FALSE(store->refresh_record(1, std::string(kSecondCopyOffset, 'x')));
   EXPECT_THAT(reopen_store(), ElementsAre(Pair(1, "previous")));
+}
+
+// The daemon has crashed between the two writes of a revocation.
+TEST_F(RecordStoreTest, GroupWhoseCommitWasRevokedIsNotReopened) {
+  for (const uint64_t group_id : {1, 2}) {
+    SuspendedGroup group;
+    group.mutable_definition()->mutable_layout()->set_group_id(group_id);
+    group.set_incoming_token(100 + group_id);
+    require_success(store->save_record(group_id, group.SerializeAsString()));
+  }
+  RevocationList(store.get()).add_token(101);
+  store = require_success(RecordStore::open(memory.get()));
+  CleanStop clean_stop;
+  require_success(merge_stored_records(*store, clean_stop));
+  EXPECT_THAT(clean_stop.revoked_tokens(), ElementsAre(101));
+  ASSERT_EQ(clean_stop.groups_size(), 1);
+  EXPECT_EQ(clean_stop.groups(0).incoming_token(), 102);
+  EXPECT_FALSE(reopen_store().contains(1));
 }
 
 TEST_F(RecordStoreTest, RefusesALaterFormat) {

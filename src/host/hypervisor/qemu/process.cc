@@ -4,6 +4,7 @@
 
 #include "base/process/blocking_call.h"
 #include "host/hypervisor/qemu/event_recording.h"
+#include "host/hypervisor/qemu/monitor/monitor_connection.h"
 #include "host/supervisor/oom_score.h"
 
 namespace handoff::qemu {
@@ -80,11 +81,21 @@ Result<> Process::supervise_now(std::string supervisor_socket_path,
     RETURN_IF_ERROR(kill_pipe_.arm(subprocess_->get_identity().pid));
     is_detached_ = false;
   }
+  if (supervision_) {
+    return {};
+  }
   supervisor::prefer_as_oom_victim(subprocess_->get_identity().pid);
   ASSIGN_OR_RETURN(supervision_,
                    supervisor::Supervision::start({std::move(supervisor_socket_path)},
                                                   subprocess_->get_identity(), std::move(deadline)));
   return {};
+}
+
+Task<Result<uring::ConnectedSocket>> Process::supervise_and_connect(
+    std::string supervisor_socket_path, std::shared_ptr<hypervisor::RunDeadline> deadline) {
+  CO_RETURN_IF_ERROR(supervise_now(std::move(supervisor_socket_path), deadline));
+  co_return co_await detach_if_cancelled(
+      reconnect_to_monitor(directory_.get_monitor_path(), wait_for_exit(), deadline));
 }
 
 Result<> Process::detach() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "base/common/scope_exit.h"
+#include "base/uring/socket_stream.h"
 #include "host/hypervisor/qemu/instance_directory.h"
 #include "host/hypervisor/qemu/state.pb.h"
 #include "host/hypervisor/qemu/transfer/priority_boost.h"
@@ -25,9 +27,25 @@ class Process {
   Task<Result<>> supervise(std::string supervisor_socket_path,
                            std::shared_ptr<hypervisor::RunDeadline> deadline);
   // The same for a guest whose earlier deadline must be replaced before the host's first report. It may
-  // block.
+  // block. A supervised process keeps its registration.
   Result<> supervise_now(std::string supervisor_socket_path,
                          std::shared_ptr<hypervisor::RunDeadline> deadline);
+  // For an adopted process: supervise_now and reconnect_to_monitor, with detach_if_cancelled.
+  Task<Result<uring::ConnectedSocket>> supervise_and_connect(
+      std::string supervisor_socket_path, std::shared_ptr<hypervisor::RunDeadline> deadline);
+  // A graceful stop cancels an adoption, and leaves the guest to the next daemon.
+  template <typename T>
+  Task<T> detach_if_cancelled(Task<T> task) {
+    bool is_waiting = true;
+    const ScopeExit detach_process([&] {
+      if (is_waiting) {
+        std::ignore = detach();
+      }
+    });
+    T result = co_await task;
+    is_waiting = false;
+    co_return result;
+  }
   Result<> detach();
   // Detaches the process, and ends its supervision.
   Result<> release();

@@ -113,33 +113,17 @@ class QemuDriver final : public hypervisor::Hypervisor {
       co_return vm;
     }
     auto process = std::make_unique<Process>(InstanceDirectory{state.instance_directory()});
-    Result<> adopted = share_disks(context_.user, config.disks);
-    if (adopted) {
-      adopted = process->adopt();
-    }
-    if (adopted) {
-      adopted = process->supervise_now(context_.options.supervisor_socket_path, config.run_deadline);
-    }
-    if (!adopted) {
+    Result<uring::ConnectedSocket> socket = co_await adopt_process(*process, config);
+    if (!socket) {
       kill_process();
-      co_return adopt_if_powered_off(std::move(config), std::move(process), state, adopted.error());
+      co_return adopt_if_powered_off(std::move(config), std::move(process), state, socket.error());
     }
-    bool is_waiting = true;
-    const ScopeExit detach_if_cancelled([&] {
-      if (is_waiting) {
-        std::ignore = process->detach();
-      }
-    });
     const std::vector bridge_names(state.bridge_names().begin(), state.bridge_names().end());
-    Result<GuestNetwork> network = co_await find_guest_network(*process, config, bridge_names);
+    Result<GuestNetwork> network =
+        co_await process->detach_if_cancelled(find_guest_network(*process, config, bridge_names));
     if (!network) {
       log_warning("cannot check the guest's network: vm={} error={}", config.spec.name(),
                   network.error().message);
-    }
-    Result<uring::ConnectedSocket> socket = co_await connect_to_process(*process);
-    is_waiting = false;
-    if (!socket) {
-      co_return adopt_if_powered_off(std::move(config), std::move(process), state, socket.error());
     }
     auto vm = std::make_unique<QemuVm>(context_.runtime, std::move(config), std::move(process),
                                        std::move(*socket), network.value_or(GuestNetwork()));
@@ -148,6 +132,13 @@ class QemuDriver final : public hypervisor::Hypervisor {
   }
 
  private:
+  Task<Result<uring::ConnectedSocket>> adopt_process(Process& process, const VmConfig& config) const {
+    CO_RETURN_IF_ERROR(share_disks(context_.user, config.disks));
+    CO_RETURN_IF_ERROR(process.adopt());
+    co_return co_await process.supervise_and_connect(context_.options.supervisor_socket_path,
+                                                     config.run_deadline);
+  }
+
   // Returns a VM that has exited, or else adoption_error.
   Result<std::unique_ptr<VirtualMachine>> adopt_if_powered_off(VmConfig config,
                                                                std::unique_ptr<Process> process,

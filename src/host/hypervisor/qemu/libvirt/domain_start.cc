@@ -210,13 +210,17 @@ Task<Result<wire::InspectDomainResponse>> inspect_domain(const DriverContext& co
 
 Task<Result<std::unique_ptr<DomainVm>>> connect_to_domain(const DriverContext& context, VmConfig config,
                                                           InstanceDirectory directory,
-                                                          std::unique_ptr<Client> client) {
+                                                          std::unique_ptr<Client> client,
+                                                          bool is_reattaching) {
   auto process = std::make_unique<Process>(directory);
   CO_RETURN_IF_ERROR(process->adopt(/*is_owned=*/!config.disks.empty()));
   MonitorConnection connection;
   if (directory.has_recorded_process()) {
     connection =
         open_monitor_tunnel(context.mailbox, context.options.libvirt_uri, config.spec.qemu().domain().uuid());
+  } else if (is_reattaching && !config.disks.empty()) {
+    CO_ASSIGN_OR_RETURN(connection, co_await process->supervise_and_connect(
+                                        context.options.supervisor_socket_path, config.run_deadline));
   } else {
     CO_ASSIGN_OR_RETURN(connection,
                         co_await connect_to_monitor(directory.get_monitor_path(), process->wait_for_exit()));
@@ -308,8 +312,8 @@ Task<Result<std::unique_ptr<DomainVm>>> reattach_domain(const DriverContext& con
     vm->start_tracking();
     co_return vm;
   }
-  CO_ASSIGN_OR_RETURN(
-      auto vm, co_await connect_to_domain(context, std::move(config), directory, context.create_client()));
+  CO_ASSIGN_OR_RETURN(auto vm, co_await connect_to_domain(context, std::move(config), directory,
+                                                          context.create_client(), /*is_reattaching=*/true));
   CO_RETURN_IF_ERROR(vm->initialize_disks_now());
   vm->inherit_error_policies(state);
   vm->initialize_adopted(state);

@@ -24,6 +24,7 @@ Task<Result<std::unique_ptr<DomainVm>>> reattach_domain(const DriverContext& con
 Task<Result<std::unique_ptr<DomainVm>>> connect_to_domain(const DriverContext& context,
                                                           hypervisor::VmConfig config,
                                                           InstanceDirectory directory,
-                                                          std::unique_ptr<Client> client);
+                                                          std::unique_ptr<Client> client,
+                                                          bool is_reattaching = false);
 
 }  // namespace handoff::qemu

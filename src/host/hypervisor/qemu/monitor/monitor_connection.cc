@@ -1,6 +1,8 @@
 #include "host/hypervisor/qemu/monitor/monitor_connection.h"
 
+#include "base/common/units.h"
 #include "base/io/combinators.h"
+#include "base/io/race.h"
 #include "base/uring/event_loop.h"
 
 namespace handoff::qemu {
@@ -27,7 +29,29 @@ Task<Result<uring::ConnectedSocket>> connect_until_exit(std::string address,
   }
 }
 
+Task<Result<uring::ConnectedSocket>> fail_unless_stopped(
+    std::shared_ptr<const hypervisor::RunDeadline> deadline) {
+  for (TimePoint end_time = get_time() + kStartTimeout; get_time() < end_time;) {
+    if (deadline->is_revoked()) {
+      co_return make_error(ErrorCode::kCancelled, "the guest's run lease has ended for good");
+    }
+    if (get_time() >= deadline->get_time()) {
+      end_time = get_time() + kStartTimeout;
+    }
+    co_await sleep_for(kConnectRetryInterval);
+  }
+  co_return make_error(ErrorCode::kTimeout, "QEMU's monitor accepted no connection within {}",
+                       format_duration(kStartTimeout));
+}
+
 }  // namespace
+
+Task<Result<uring::ConnectedSocket>> reconnect_to_monitor(
+    std::string socket_path, Task<std::string> exit_description,
+    std::shared_ptr<const hypervisor::RunDeadline> deadline) {
+  return race_tasks(connect_until_exit("unix:" + socket_path, std::move(exit_description)),
+                    fail_unless_stopped(std::move(deadline)));
+}
 
 Task<Result<uring::ConnectedSocket>> connect_to_monitor(std::string socket_path,
                                                         Task<std::string> exit_description) {
