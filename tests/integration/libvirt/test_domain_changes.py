@@ -49,15 +49,14 @@ def test_the_mac_address_of_a_removed_interface_is_free(make_cluster, make_libvi
     assert cluster.get_daemon_pid("controller-0") == controller_pid
 
 
-@pytest.mark.known_bug("migration_resumes_guest_in_resize", "the guest has run without its disk")
 def test_a_migration_does_not_resume_a_guest_that_a_resize_has_disconnected(make_cluster, make_libvirtd,
                                                                             tmp_path):
+    def start_migration():
+        return cluster.run_json("vm", "migrate", "linux", "--to", "host-1", "--no-wait", *LONG_HANDOFF_LIMITS,
+                                exit_code=None).get("id")
+
     def has_migration_ended():
-        if migrations := cluster.run_json("migration", "list")["migrations"]:
-            return migrations[0]["outcome"] != "pending"
-        cluster.run_json("vm", "migrate", "linux", "--to", "host-1", "--no-wait", *LONG_HANDOFF_LIMITS,
-                         exit_code=None)
-        return False
+        return cluster.run_json("migration", "show", migration_id)["outcome"] != "pending"
 
     libvirtds = [make_libvirtd(f"host-{index}", version=9).start() for index in range(2)]
     cluster = start_libvirt_cluster(make_cluster(), libvirtds)
@@ -75,7 +74,10 @@ def test_a_migration_does_not_resume_a_guest_that_a_resize_has_disconnected(make
         cleanup.callback(resize.kill)
         wait_until(lambda: "paused" in guest.run_virsh("host-0", "domstate", "linux"), "the guest is paused")
         # The migration gets the VM's lock when the controller's request for the resize has timed out.
-        poll_condition(has_migration_ended, 75, 0.5)
+        if migration_id := poll_condition(start_migration, 60, 0.5):
+            poll_condition(has_migration_ended, 5)
+            cluster.run_json("migration", "cancel", migration_id, exit_code=None)
+            wait_until(has_migration_ended, "the migration has ended")
         events.terminate()
         event_text = events.stdout.read()
         moved_path.rename(socket_path)
