@@ -1,7 +1,7 @@
 """The self-verifying Linux guest as an ordinary libvirt domain."""
 
 from harness.polling import wait_until
-from harness.programs import run_program
+from harness.programs import get_program_path, run_program
 from harness.qemu import QemuGuest, get_guest_directory
 
 DOMAIN_TEMPLATE = """<domain type='qemu'>
@@ -118,6 +118,18 @@ class DomainGuest(QemuGuest):
         self.run_virsh("host-0", "blockcopy", "linux", "vda", "--xml", path, "--reuse-external",
                        "--transient-job", "--wait", "--pivot")
         wait_until(lambda: not self.get_domain()["blockers"], "the controller knows the new disk")
+
+    def copy_into_qcow2_disk(self, target, *options):
+        """Copies a device of up to 128 MiB to a qcow2 image on the new disk "qcow2"."""
+        self.cluster.run_json("disk", "create", "qcow2", "--size", "160M")
+        path = self.directory / "qcow2.xml"
+        xml = self.cluster.run_text("vm", "attach-disk", "linux", "qcow2").stdout
+        path.write_text(xml.replace('type="raw"', 'type="qcow2"'))
+        self.run_virsh("host-0", "blockcopy", "linux", target, "--xml", path, "--transient-job", "--wait",
+                       "--pivot", *options)
+
+    def reload_host(self):
+        run_program(get_program_path("handoff-host"), "reload", self.cluster.get_nodes()["host-0"]["pid"])
 
     def get_domain(self):
         return self.get_vm()["spec"]["qemu"]["domain"]
