@@ -214,6 +214,9 @@ Task<> Attachment::reject_slow_requests(TimePoint max_end_time, Duration saved_r
     max_write_size =
         std::clamp<double>(rate * to_seconds(saved_request_duration), kSectorSize, max_write_size);
   }
+  for (const hypervisor::DiskAttachment& disk : exports_) {
+    devices_.at(disk.export_name).for_hypervisor->set_size_limit_exemption(!can_fail_requests(disk));
+  }
   access_.set_size_limits({.max_read_size = kSavedRequestSize, .max_write_size = max_write_size});
   const TimePoint min_end_time = get_time() + kMinServiceDuration;
   const uint64_t initial_request_count = access_.get_served_request_count();
@@ -232,8 +235,15 @@ void Attachment::interrupt_requests() {
   fail_requests(RequestKind::kRead);
 }
 
+bool Attachment::can_fail_requests(const hypervisor::DiskAttachment& disk) const {
+  return !vm_ || vm_->can_fail_requests(disk.disk_name);
+}
+
 void Attachment::fail_requests(RequestKind kind) {
   for (const hypervisor::DiskAttachment& disk : exports_) {
+    if (!can_fail_requests(disk)) {
+      continue;
+    }
     environment_.nbd_server.fail_hypervisor_requests(
         disk.export_name, kind == RequestKind::kRead ? nbd::RequestKind::kRead : nbd::RequestKind::kWrite,
         make_interruption_error());

@@ -105,6 +105,7 @@ class Attachment {
   void register_hypervisor();
   void observe_storage_lease();
   void interrupt_requests();
+  bool can_fail_requests(const hypervisor::DiskAttachment& disk) const;
   void fail_requests(RequestKind kind);
   template <typename Factory>
   Task<Result<>> create_vm(wire::VmSpec spec, Factory create);

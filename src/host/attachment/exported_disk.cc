@@ -33,7 +33,8 @@ std::invoke_result_t<Operation&, CachedDisk&> ExportedDisk::run_limited_request(
                                                                                 Operation operation) {
   const bool is_read = type.kind == RequestKind::kRead;
   const RequestSizeLimits& limits = access_.get_size_limits();
-  const bool is_within_limit = size <= (is_read ? limits.max_read_size : limits.max_write_size);
+  const bool is_within_limit =
+      is_exempt_from_size_limits_ || size <= (is_read ? limits.max_read_size : limits.max_write_size);
   if (client_kind_ == ClientKind::kHypervisor) {
     if (!is_within_limit) {
       return reject_request<std::invoke_result_t<Operation&, CachedDisk&>>();
@@ -84,20 +85,22 @@ Task<Result<>> ExportedDisk::write(uint64_t offset, Buffer data, bool force_unit
       .kind = RequestKind::kWrite,
       .cause = force_unit_access ? wire::IO_WAIT_CAUSE_STORAGE : wire::IO_WAIT_CAUSE_DIRTY_LIMIT};
   const uint64_t size = data.size();
-  auto operation = [=, data = std::move(data)](CachedDisk& disk) {
-    return disk.write(offset, data, force_unit_access);
+  // A request that waits for the adoption of its VM has arrived before the mode was restored.
+  auto operation = [=, this, data = std::move(data)](CachedDisk& disk) {
+    return disk.write(offset, data, force_unit_access || access_.is_write_through());
   };
   return account_request(type, size, run_limited_request(type, size, std::move(operation)));
 }
 
 Task<Result<>> ExportedDisk::write_zeroes(ByteRange range, bool force_unit_access) {
-  force_unit_access |= access_.is_write_through();
   // Any range costs one small record. But QEMU splits a guest's write of zeroes, which can have 2 GiB, into
   // consecutive requests of kMaxPayloadSize, so saving it is faster than serving them.
   const RequestType type{.name = "write_zeroes",
                          .kind = RequestKind::kWrite,
                          .is_fragment = range.length == nbd::kMaxPayloadSize};
-  const auto operation = [=](CachedDisk& disk) { return disk.write_zeroes(range, force_unit_access); };
+  const auto operation = [=, this](CachedDisk& disk) {
+    return disk.write_zeroes(range, force_unit_access || access_.is_write_through());
+  };
   return account_request(type, 0,
                          run_limited_request(type, type.is_fragment ? range.length : kSectorSize, operation));
 }

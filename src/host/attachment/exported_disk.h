@@ -31,6 +31,7 @@ class ExportedDisk final : public BlockDevice {
       : access_(access), disk_index_(disk_index), client_kind_(client_kind), account_(std::move(account)) {}
 
   void set_disk_index(size_t disk_index) { disk_index_ = disk_index; }
+  void set_size_limit_exemption(bool is_exempt) { is_exempt_from_size_limits_ = is_exempt; }
 
   uint64_t get_size() const override;
   Task<Result<BufferList>> read(ByteRange range) override;
@@ -53,6 +54,7 @@ class ExportedDisk final : public BlockDevice {
   AccessControl& access_;
   size_t disk_index_;
   ClientKind client_kind_;
+  bool is_exempt_from_size_limits_ = false;
   std::shared_ptr<DiskAccount> account_;
 };
 

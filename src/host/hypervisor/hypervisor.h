@@ -164,6 +164,8 @@ class VirtualMachine {
   // Whether a read or write that fails after stop_time becomes part of the guest's state, and is repeated by
   // the copy that resumes. The errors are those of VmConfig::interrupt_requests.
   virtual bool can_repeat_requests() const { return false; }
+  // If false, the disk's requests are served at the stop and in an abort, however long they take.
+  virtual bool can_fail_requests(const std::string& /*disk_name*/) const { return true; }
   // For a hypervisor that sends only a part of the guest's queue to the host. It has no timeout.
   virtual Task<RequestQueue> query_request_queue() { co_return RequestQueue(); }
   // Runs during Release, and returns when the destination has all guest memory.

@@ -2,7 +2,8 @@
 
 import pytest
 
-from harness.domain import DomainGuest, create_file_disk, format_handoff_disk, start_libvirt_cluster
+from harness.domain import (DomainGuest, create_file_disk, format_handoff_disk, reload_host,
+                            start_minimal_domain, start_libvirt_cluster)
 from harness.polling import wait_until
 from harness.programs import run_program
 
@@ -14,10 +15,9 @@ def cluster(make_cluster, make_libvirtd):
     return start_libvirt_cluster(make_cluster(), [make_libvirtd(f"host-{index}").start() for index in (0, 1)])
 
 
-def add_overlay(guest, target, *other_targets):
-    exclusions = [f"--diskspec={other},snapshot=no" for other in other_targets]
-    guest.run_virsh("host-0", "snapshot-create-as", "linux", "--disk-only", "--no-metadata",
-                    f"--diskspec={target},file={guest.directory}/overlay.qcow2", *exclusions)
+def add_overlay(libvirtd, name, directory):
+    libvirtd.run_virsh("snapshot-create-as", name, "--disk-only", "--no-metadata",
+                       f"--diskspec=vda,file={directory}/overlay.qcow2")
 
 
 def assert_migration_is_refused(guest):
@@ -54,24 +54,23 @@ def test_a_backing_file_keeps_a_domain_on_its_host_until_it_is_pulled(cluster, s
 
 
 def test_a_backing_disk_cannot_be_detached(cluster, tmp_path):
-    """The guest does not use the disk, so a reload may leave it without a connection."""
+    """A reload can leave an idle disk without a connection."""
     cluster.run_json("disk", "create", "data", "--size", "16M")
-    guest = DomainGuest.start_on_handoff_disks(cluster, tmp_path, format_handoff_disk("data", "vdc"))
-    add_overlay(guest, "vdc", "vda", "vdb")
-    guest.reload_host()
-    guest.wait_for_progress()
-    assert "backing image of vdc" in cluster.expect_error("vm", "detach-disk", "linux", "data")
-    cluster.run_json("vm", "stop", "linux")
-    assert "uses disk data" in cluster.expect_error("vm", "detach-disk", "linux", "data")
+    libvirtd = start_minimal_domain(cluster, tmp_path, format_handoff_disk("data", "vda"))
+    add_overlay(libvirtd, "minimal", tmp_path)
+    reload_host(cluster, "minimal")
+    assert "backing image of vda" in cluster.expect_error("vm", "detach-disk", "minimal", "data")
+    cluster.run_json("vm", "stop", "minimal")
+    assert "uses disk data" in cluster.expect_error("vm", "detach-disk", "minimal", "data")
 
 
 def test_a_guest_on_an_overlay_sees_no_error_in_a_reload(cluster, scratch_directory):
     guest = DomainGuest.start_on_file(cluster, scratch_directory)
     guest.adopt()
     guest.move_file_into_handoff()
-    add_overlay(guest, "vda")
+    add_overlay(cluster.libvirtds["host-0"], "linux", scratch_directory)
     wait_until(lambda: guest.get_domain()["blockers"], "the host knows the overlay")
-    guest.reload_host()
+    reload_host(cluster, "linux")
     guest.wait_for_progress()
     guest.wait_for_progress()
 

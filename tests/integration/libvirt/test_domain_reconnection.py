@@ -4,41 +4,39 @@ import re
 
 import pytest
 
-from harness.domain import DomainGuest, format_handoff_disk, start_libvirt_cluster
+from harness.domain import (DomainGuest, format_handoff_disk, reload_host, start_minimal_domain,
+                            start_libvirt_cluster)
+from harness.qemu import LONG_PAUSE_DEADLINE
 
 EMPTY_DRIVE = "<disk type='file' device='cdrom'><target dev='sda'/><readonly/></disk>"
 
 
-def start_guest_with_idle_disk(make_cluster, make_libvirtd, directory, version):
-    libvirtds = [make_libvirtd(f"host-{index}", version=version).start() for index in (0, 1)]
-    cluster = start_libvirt_cluster(make_cluster(), libvirtds)
-    cluster.run_json("disk", "create", "idle", "--size", "16M")
-    return DomainGuest.start_on_handoff_disks(cluster, directory, format_handoff_disk("idle", "vdc"))
+def reload_host_of_idle_domain(cluster, directory):
+    """Starts the domain "minimal" on the disk "data", writes to that, and reloads its host."""
+    cluster.run_json("disk", "create", "data", "--size", "16M")
+    libvirtd = start_minimal_domain(cluster, directory, format_handoff_disk("data", "vda"))
+    # QEMU flushes only a disk that has been written.
+    libvirtd.run_virsh("qemu-monitor-command", "minimal", "--hmp",
+                       'qemu-io -d /machine/peripheral/virtio-disk0/virtio-backend "write 0 512"')
+    reload_host(cluster, "minimal")
+    return libvirtd
 
 
 @pytest.mark.parametrize("version", [9, 11])
-def test_no_other_process_gets_the_export(make_cluster, make_libvirtd, tmp_path, version):
-    guest = start_guest_with_idle_disk(make_cluster, make_libvirtd, tmp_path, version)
-    guest.reload_host()
-    guest.wait_for_progress()
-    xml = guest.run_virsh("host-0", "dumpxml", "linux", "--inactive")
-    device = next(element for element in re.findall(r"<disk .*?</disk>", xml, re.S) if "idle" in element)
-    (tmp_path / "copy.xml").write_text(f"""<domain type='qemu'><name>copy</name><memory unit='MiB'>32</memory>
-      <os><type arch='x86_64'>hvm</type></os><devices>{re.sub("<address .*", "", device)}</devices>
-    </domain>""")
-    result = guest.cluster.libvirtds["host-0"].run_virsh("create", tmp_path / "copy.xml", exit_code=1)
-    assert "export not available" in result.stderr
+def test_a_copy_of_the_xml_does_not_start(make_cluster, make_libvirtd, tmp_path, version):
+    cluster = start_libvirt_cluster(make_cluster(), [make_libvirtd("host-0", version=version).start()])
+    libvirtd = reload_host_of_idle_domain(cluster, tmp_path)
+    xml = re.sub("<uuid>.*</uuid>", "", libvirtd.run_virsh("dumpxml", "minimal", "--inactive").stdout)
+    (tmp_path / "copy.xml").write_text(xml.replace("<name>minimal<", "<name>copy<"))
+    assert "export not available" in libvirtd.run_virsh("create", tmp_path / "copy.xml", exit_code=1).stderr
 
 
 def test_the_first_migration_completes(make_cluster, make_libvirtd, tmp_path):
     """libvirt 9 gives QEMU no reconnect delay."""
-    guest = start_guest_with_idle_disk(make_cluster, make_libvirtd, tmp_path, version=9)
-    # QEMU flushes only a disk that has been written.
-    guest.run_virsh("host-0", "qemu-monitor-command", "linux", "--hmp",
-                    'qemu-io -d /machine/peripheral/virtio-disk2/virtio-backend "write 0 512"')
-    guest.reload_host()
-    guest.wait_for_progress()
-    guest.migrate_to("host-1")
+    libvirtds = [make_libvirtd(f"host-{index}", version=9).start() for index in (0, 1)]
+    cluster = start_libvirt_cluster(make_cluster(), libvirtds)
+    reload_host_of_idle_domain(cluster, tmp_path)
+    cluster.run_json("vm", "migrate", "minimal", "--to", "host-1", "--pause-deadline", LONG_PAUSE_DEADLINE)
 
 
 def test_the_guest_continues_if_an_unconnected_medium_is_detached(make_cluster, make_libvirtd, tmp_path):
@@ -64,7 +62,7 @@ def test_the_guest_continues_if_an_unconnected_medium_is_detached(make_cluster, 
     guest.run_virsh("host-0", "update-device", "linux", tmp_path / "drive.xml", "--live")
     link_path.unlink()
 
-    guest.reload_host()
+    reload_host(cluster, "linux")
     assert guest.run_virsh("host-0", "domstate", "linux").strip() == "paused"
     cluster.wait_for_success("vm", "detach-disk", "linux", "medium")
     guest.wait_for_progress()

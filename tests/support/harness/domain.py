@@ -21,6 +21,8 @@ DOMAIN_TEMPLATE = """<domain type='qemu'>
 </domain>"""
 UEFI_FIRMWARE = """<loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE_4M.fd</loader>
     <nvram template='/usr/share/OVMF/OVMF_VARS_4M.fd'></nvram>"""
+# Each byte is the instruction HLT.
+HALTING_FIRMWARE = b"\xf4" * (64 << 10)
 # Each PCI device of a q35 machine needs a port, also one that is hot-plugged.
 PCI_PORTS = "".join(f"<controller type='pci' model='pcie-{model}'/>"
                     for model in ["root"] + ["root-port"] * 8)
@@ -40,6 +42,30 @@ def restart_host_beside_libvirtd(cluster, name):
     cluster.kill_nodes(name)
     run_program("nsenter", "--target", cluster.libvirtds[name].get_pid(), "--mount", *cluster.command,
                 "cluster", "up", "--dir", cluster.directory)
+
+
+def reload_host(cluster, name):
+    """Returns once the next daemon of host-0 owns the disks of the VM `name`."""
+    def get_epoch():
+        return cluster.run_json("vm", "show", name)["epoch"]
+
+    previous_epoch = get_epoch()
+    run_program(get_program_path("handoff-host"), "reload", cluster.get_nodes()["host-0"]["pid"])
+    wait_until(lambda: get_epoch() > previous_epoch, "the new daemon has the domain")
+
+
+def start_minimal_domain(cluster, directory, devices, is_idle=True):
+    """Starts the adopted domain "minimal" on host-0, and returns its Libvirtd. An idle one has no BIOS."""
+    libvirtd = cluster.libvirtds["host-0"]
+    (directory / "firmware").write_bytes(HALTING_FIRMWARE)
+    loader = f"<loader type='rom'>{directory}/firmware</loader>" if is_idle else ""
+    (directory / "minimal.xml").write_text(f"""<domain type='qemu'><name>minimal</name>
+      <memory unit='MiB'>32</memory><os><type arch='x86_64' machine='pc'>hvm</type>{loader}</os>
+      <devices>{devices}</devices></domain>""")
+    libvirtd.run_virsh("define", directory / "minimal.xml")
+    cluster.run_json("vm", "adopt", "minimal", "--host", "host-0")
+    cluster.run_json("vm", "start", "minimal", "--host", "host-0")
+    return libvirtd
 
 
 def format_handoff_disk(name, target, elements=""):
@@ -127,9 +153,6 @@ class DomainGuest(QemuGuest):
         path.write_text(xml.replace('type="raw"', 'type="qcow2"'))
         self.run_virsh("host-0", "blockcopy", "linux", target, "--xml", path, "--transient-job", "--wait",
                        "--pivot", *options)
-
-    def reload_host(self):
-        run_program(get_program_path("handoff-host"), "reload", self.cluster.get_nodes()["host-0"]["pid"])
 
     def get_domain(self):
         return self.get_vm()["spec"]["qemu"]["domain"]

@@ -149,6 +149,9 @@ TEST(DomainXmlTest, NamesWhatCannotMove) {
       {"<disk><source protocol='nbd' name='a'><host socket='/run/nbd-0.sock'/></source></disk>",
        "not a handoff disk"},
       {"<disk><readonly/><mirror/><target dev='vdb'/></disk>", "vdb is being copied"},
+      {"<controller type='scsi' index='1' model='lsilogic'/>"
+       "<disk><target bus='scsi'/><address controller='1'/></disk>",
+       "lsilogic"},
       {"<hostdev/>", "passed through"},
       {"<interface type='direct'/>", "macvtap"},
       {"<filesystem/>", "host directory"},

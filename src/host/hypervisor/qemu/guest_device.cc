@@ -43,6 +43,18 @@ std::string get_device_id(std::string_view qdev) {
   return std::string(qdev.substr(0, qdev.find('/')));
 }
 
+Result<> check_failed_requests_migrate(const Json& blocks) {
+  for (const Json& block : get_array(blocks)) {
+    const std::string qdev = get_string(block, "/qdev");
+    if (block.value("io-status", "ok") != "ok" && !qdev.ends_with("/virtio-backend")) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "device {} has a failed request, which only the source can repeat",
+                        get_device_id(qdev));
+    }
+  }
+  return {};
+}
+
 Task<Result<std::optional<GuestDevice>>> find_guest_device(QmpClient& monitor,
                                                            hypervisor::DiskAttachment disk) {
   CO_ASSIGN_OR_RETURN(const Json devices, co_await monitor.execute_command("query-block"));

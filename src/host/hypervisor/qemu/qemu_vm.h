@@ -77,6 +77,8 @@ class QemuVm : public hypervisor::VirtualMachine {
   // QEMU learns the size of an export only in a handshake, and connects again only for a request.
   virtual Task<Result<>> renegotiate_export(std::string export_name, GuestDevice device);
   virtual bool can_interrupt_requests() const { return true; }
+  // Whether this process repeats a failed read when its guest resumes.
+  virtual bool can_retry_reads() const { return true; }
   // After an adoption, it precedes each step that can make QEMU reactivate the disks of a stopped guest.
   virtual Task<> prepare_disk_activation() { co_return; }
   // Returns once libvirt has ended its side of an incoming external migration.
@@ -117,6 +119,7 @@ class QemuVm : public hypervisor::VirtualMachine {
   uint32_t get_max_channel_count() const;
   Task<Result<>> prepare_guest_for_copy();
   Task<Result<std::string>> copy_memory_and_state(Future<TimePoint> stop_time);
+  Task<Result<std::vector<std::string>>> inspect_stopped_disks();
   Task<> detect_traced_stop();
   Task<Result<>> resume_outgoing();
   Task<Result<>> abort_migration(AbortOptions options);

@@ -165,9 +165,7 @@ Task<Result<std::string>> QemuVm::copy_memory_and_state(Future<TimePoint> stop_t
     co_await stop_time.wait();
     process_->raise_priority();
     co_await transfer_->wait_for_final_pass();
-    const auto list_disks =
-        config_.spec.qemu().has_domain() ? list_configured_write_through_disks : list_write_through_disks;
-    write_through_disks.set_value(co_await list_disks(monitor_));
+    write_through_disks.set_value(co_await inspect_stopped_disks());
   });
   scope.spawn([&]() -> Task<> {
     co_await transfer_->wait_for_final_pass();
@@ -196,6 +194,16 @@ Task<Result<std::string>> QemuVm::copy_memory_and_state(Future<TimePoint> stop_t
   state.set_qemu_version(format_version());
   state.mutable_write_through_disks()->Assign(node_names.begin(), node_names.end());
   co_return state.SerializeAsString();
+}
+
+// Returns GuestState.write_through_disks. Fails if the destination could not continue a disk.
+Task<Result<std::vector<std::string>>> QemuVm::inspect_stopped_disks() {
+  if (!config_.spec.qemu().has_domain()) {
+    co_return co_await list_write_through_disks(monitor_);
+  }
+  CO_ASSIGN_OR_RETURN(Json blocks, co_await monitor_.execute_command("query-block"));
+  CO_RETURN_IF_ERROR(check_failed_requests_migrate(blocks));
+  co_return co_await list_configured_write_through_disks(monitor_, std::move(blocks));
 }
 
 // The event STOP comes first unless the guest has queued requests.

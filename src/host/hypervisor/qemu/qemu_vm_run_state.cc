@@ -102,7 +102,7 @@ Task<> QemuVm::interrupt_blocking_requests(Duration min_delay) {
       resume_grace_end_time_ = TimePoint::min();
       has_interrupted_requests_ = true;
       ++interrupt_count_;
-      (can_repeat_requests() ? config_.interrupt_requests : config_.interrupt_writes)();
+      (can_retry_reads() ? config_.interrupt_requests : config_.interrupt_writes)();
     }
     co_await sleep_for(delay < min_delay ? min_delay - delay : kInterruptInterval);
   }

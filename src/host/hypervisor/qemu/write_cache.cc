@@ -22,8 +22,7 @@ struct Disk {
   bool is_write_through = false;
 };
 
-Task<Result<std::vector<Disk>>> list_disks(QmpClient& monitor) {
-  CO_ASSIGN_OR_RETURN(const Json blocks, co_await monitor.execute_command("query-block"));
+std::vector<Disk> parse_disks(const Json& blocks) {
   std::vector<Disk> disks;
   for (const Json& block : get_array(blocks)) {
     std::string path = get_string(block, "/qdev");
@@ -38,7 +37,12 @@ Task<Result<std::vector<Disk>>> list_disks(QmpClient& monitor) {
                        !block.value("/inserted/cache/writeback"_json_pointer, true)});
     }
   }
-  co_return disks;
+  return disks;
+}
+
+Task<Result<std::vector<Disk>>> list_disks(QmpClient& monitor) {
+  CO_ASSIGN_OR_RETURN(const Json blocks, co_await monitor.execute_command("query-block"));
+  co_return parse_disks(blocks);
 }
 
 // Returns the first port of the device's I/O region, or 0 if the guest has not mapped it.
@@ -96,15 +100,8 @@ Task<bool> is_mode_derived_from_features(QmpClient& monitor, const Disk& disk) {
       !has_mode_feature("/guest-features/dev-features");
 }
 
-Task<Result<std::vector<Disk>>> list_configured_disks(QmpClient& monitor, bool includes_all) {
-  CO_ASSIGN_OR_RETURN(const std::vector<Disk> disks, co_await list_disks(monitor));
-  std::vector<Disk> selected_disks;
-  for (const Disk& disk : disks) {
-    if (includes_all || (disk.is_write_through && !co_await is_mode_derived_from_features(monitor, disk))) {
-      selected_disks.push_back(disk);
-    }
-  }
-  co_return selected_disks;
+Task<bool> is_configured_write_through(QmpClient& monitor, const Disk& disk) {
+  co_return disk.is_write_through && !co_await is_mode_derived_from_features(monitor, disk);
 }
 
 }  // namespace
@@ -120,18 +117,24 @@ Task<Result<std::vector<std::string>>> list_write_through_disks(QmpClient& monit
   co_return node_names;
 }
 
-Task<Result<std::vector<std::string>>> list_configured_write_through_disks(QmpClient& monitor) {
-  CO_ASSIGN_OR_RETURN(const auto disks, co_await list_configured_disks(monitor, /*includes_all=*/false));
+Task<std::vector<std::string>> list_configured_write_through_disks(QmpClient& monitor, Json blocks) {
   std::vector<std::string> node_names;
-  std::ranges::transform(disks, std::back_inserter(node_names), &Disk::node_name);
+  for (const Disk& disk : parse_disks(blocks)) {
+    if (co_await is_configured_write_through(monitor, disk)) {
+      node_names.push_back(disk.node_name);
+    }
+  }
   co_return node_names;
 }
 
 Task<Result<std::vector<WriteThroughDevice>>> list_write_through_devices(QmpClient& monitor,
                                                                          bool includes_all) {
-  CO_ASSIGN_OR_RETURN(const auto disks, co_await list_configured_disks(monitor, includes_all));
+  CO_ASSIGN_OR_RETURN(const auto disks, co_await list_disks(monitor));
   std::vector<WriteThroughDevice> devices;
   for (const Disk& disk : disks) {
+    if (!includes_all && !co_await is_configured_write_through(monitor, disk)) {
+      continue;
+    }
     WriteThroughDevice& device = devices.emplace_back(get_device_id(disk.node_name));
     if (!disk.device_path.empty()) {
       const Json property{{"path", disk.device_path}, {"property", "x-enable-wce-if-config-wce"}};

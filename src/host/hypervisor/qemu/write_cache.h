@@ -15,8 +15,8 @@ namespace handoff::qemu {
 Task<Result<std::vector<std::string>>> list_write_through_disks(QmpClient& monitor);
 
 // Like list_write_through_disks, without the disks whose mode QEMU derives from the driver's features at each
-// resume, as under SeaBIOS.
-Task<Result<std::vector<std::string>>> list_configured_write_through_disks(QmpClient& monitor);
+// resume, as under SeaBIOS. `blocks` is the result of query-block.
+Task<std::vector<std::string>> list_configured_write_through_disks(QmpClient& monitor, Json blocks);
 
 // Returns the devices that a domain's destination must start with the write cache off. includes_all adds
 // those whose cache is on.

@@ -60,6 +60,7 @@ class DomainVm final : public QemuVm {
 
   Task<Result<>> prepare_handoff(wire::VmSpec& spec) override;
   bool can_repeat_requests() const override;
+  bool can_fail_requests(const std::string& disk_name) const override;
   Task<hypervisor::RequestQueue> query_request_queue() override;
   Task<Result<>> precopy_memory(hypervisor::PrecopyOptions options) override;
   Task<Result<std::string>> stop_for_switchover(Future<TimePoint> stop_time) override;
@@ -117,6 +118,7 @@ class DomainVm final : public QemuVm {
   Task<> wait_for_incoming_job() override;
   Task<Result<>> release_domain();
   bool can_interrupt_requests() const override;
+  bool can_retry_reads() const override;
   Task<Result<>> renegotiate_export(std::string export_name, GuestDevice device) override;
 
   const DriverContext& context_;

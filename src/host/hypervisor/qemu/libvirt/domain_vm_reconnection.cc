@@ -16,18 +16,40 @@ constexpr Duration kMaxReconnectInterval = 100ms;
 constexpr Duration kPauseTimeout = 10s;
 constexpr Duration kRefreshRetryInterval = 1s;
 
+bool has_medium_without_reconnect_delay(const DomainDisk& device) {
+  return device.is_removable && std::ranges::any_of(device.images, [](const DiskImage& image) {
+           return image.serves_guest_from_handoff() && !image.has_reconnect_delay;
+         });
+}
+
 }  // namespace
 
+// A failed read of a CD-ROM damages no data, so it is no reason to restart a guest after a crash of the
+// daemon.
 void DomainVm::record_error_policies(const std::vector<DomainDisk>& disks) {
-  const bool can_retry = std::ranges::all_of(
-      disks, [](const DomainDisk& disk) { return disk.list_handoff_disks().empty() || disk.stops_on_error; });
+  const bool can_retry = std::ranges::all_of(disks, [](const DomainDisk& disk) {
+    return disk.list_handoff_disks().empty() || disk.is_removable || disk.stops_on_error;
+  });
   if (std::exchange(can_retry_requests_, can_retry) != can_retry) {
     notify_state_observer();
   }
 }
 
-// The disks' formats are unknown before the first refresh.
+// See check_failed_requests_migrate.
 bool DomainVm::can_repeat_requests() const {
+  return can_retry_reads() && std::ranges::all_of(handoff_disks_, [](const DomainDisk& device) {
+           return device.is_virtio || device.is_removable;
+         });
+}
+
+bool DomainVm::can_fail_requests(const std::string& disk_name) const {
+  return std::ranges::none_of(handoff_disks_, [&](const DomainDisk& device) {
+    return device.is_removable && device.find_image(disk_name) != nullptr;
+  });
+}
+
+// The disks' formats are unknown before the first refresh.
+bool DomainVm::can_retry_reads() const {
   return !handoff_disks_.empty() && can_retry_requests_ && can_interrupt_requests();
 }
 
@@ -45,7 +67,7 @@ Task<> DomainVm::wait_until_detachable() {
 }
 
 Task<> DomainVm::prepare_detach() {
-  if (!can_retry_requests_) {
+  if (!can_retry_requests_ || std::ranges::any_of(handoff_disks_, has_medium_without_reconnect_delay)) {
     is_detach_prepared_ = true;
     std::ignore = co_await pause_for_reconnection(kPauseTimeout);
   }

@@ -19,8 +19,8 @@ using pugi::xml_node;
 
 constexpr char kQemuNamespace[] = "http://libvirt.org/schemas/domain/qemu/1.0";
 
-// Devices with state outside QEMU and the disks, or that libvirt activates only in its own migrations.
-constexpr std::array<std::pair<const char*, const char*>, 8> kLocalDevices{{
+// Devices with state that QEMU does not migrate, or that libvirt activates only in its own migrations.
+constexpr std::array<std::pair<const char*, const char*>, 9> kLocalDevices{{
     {"devices/hostdev | devices/interface[@type='hostdev' or @type='vdpa']",
      "a host device is passed through"},
     {"devices/input[@type='passthrough' or @type='evdev']", "a host input device is passed through"},
@@ -29,6 +29,9 @@ constexpr std::array<std::pair<const char*, const char*>, 8> kLocalDevices{{
     {"devices/tpm", "the state of the TPM is on the host"},
     {"devices/shmem | devices/memory[@model='nvdimm' or @model='virtio-pmem']",
      "a memory device maps a host file"},
+    {"devices/disk[target/@bus='scsi']"
+     "[address/@controller = ../controller[@type='scsi' and @model='lsilogic']/@index]",
+     "a SCSI controller has the model lsilogic, whose requests QEMU cannot migrate; use virtio-scsi"},
     {"os/nvram[@type and @type!='file']", "the UEFI variable store is not a file"},
     {"cpu[@migratable='off'] | cpu/feature[@name='invtsc' and @policy='require'][not(//timer/@frequency)]",
      "the CPU has features that cannot migrate"},
@@ -111,8 +114,12 @@ void set_source(xml_node source, const DiskAttachment& disk) {
 }
 
 void set_default_error_policy(xml_node source) {
-  const xml_node driver = source.select_node("ancestor::disk/driver").node();
-  if (driver.attribute("error_policy").empty()) {
+  xml_node driver = source.select_node("ancestor::disk/driver").node();
+  // QEMU fails an assertion when it repeats a read of a SATA CD-ROM.
+  if (!source.select_nodes("ancestor::disk[@device='cdrom']/target[@bus='sata']").empty()) {
+    set_attributes(driver, {{"error_policy", "report"}});
+    driver.remove_attribute("rerror_policy");
+  } else if (driver.attribute("error_policy").empty()) {
     set_attributes(driver, {{"error_policy", "stop"}});
   }
 }
@@ -170,6 +177,7 @@ void describe_disk(xml_node node, DomainDescription& description) {
   const std::string read_policy = get_text(node, "driver/@rerror_policy");
   DomainDisk disk{.target = get_text(node, "target/@dev"),
                   .is_removable = get_text(node, "@device") == "cdrom",
+                  .is_virtio = get_text(node, "target/@bus") == "virtio",
                   .stops_on_error = write_policy == "stop" && (read_policy.empty() || read_policy == "stop"),
                   .xml = format_xml(node),
                   .device_id = get_text(node, "alias/@name")};

@@ -43,6 +43,7 @@ struct DomainDisk {
   // In the order of the XML, so the top image is the first. A drive without a medium has none.
   std::vector<DiskImage> images;
   bool is_removable = false;
+  bool is_virtio = false;
   // QEMU pauses the guest after any failed request, and can repeat it.
   bool stops_on_error = false;
   // The <disk> element.
