@@ -1,4 +1,4 @@
-"""QEMU does not migrate the mode of a write cache, and with the cache on it keeps qcow2's metadata in memory."""
+"""QEMU does not migrate a write cache's mode, and with the cache on it keeps qcow2's metadata in memory."""
 
 import json
 
@@ -27,8 +27,8 @@ def migrate_with_handoff(guest):
 
 
 @pytest.mark.parametrize("version, machine, uses_virsh", [(9, "q35", False), (11, "pc-q35-4.2", True)])
-def test_a_qcow2_device_behind_a_pcie_port_keeps_writing_through(make_cluster, make_libvirtd, scratch_directory,
-                                                                 version, machine, uses_virsh):
+def test_a_qcow2_device_behind_a_pcie_port_keeps_writing_through(
+        make_cluster, make_libvirtd, scratch_directory, version, machine, uses_virsh):
     """The older machine type offers the flush feature only if the device starts with its cache on."""
     cluster = start_virsh_cluster(make_cluster(), make_libvirtd, "--host-option", "max-dirty-age=10m",
                                   version=version)
