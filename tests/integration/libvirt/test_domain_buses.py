@@ -16,7 +16,8 @@ FIRST_MEDIUM, SECOND_DISK = 0xE0, 0x81
 def make_reading_boot_sector(drive):
     """Reads 62 KiB of a BIOS drive forever, and prints "T" for a success or "E" for an error."""
     sector_count = 31 if drive == FIRST_MEDIUM else 124
-    code = f"31c0 8ed8 be207c c74402{sector_count:02x}00 b442 b2{drive:02x} cd13 b054 7302 b045 baf803 ee ebe6"
+    code = (f"31c0 8ed8 be207c c74402{sector_count:02x}00 b442 b2{drive:02x} cd13 "
+            "b054 7302 b045 baf803 ee ebe6")
     address_packet = bytes.fromhex("1000 0100 00000010")
     return (bytes.fromhex(code).ljust(32, b"\0") + address_packet).ljust(510, b"\0") + b"\x55\xaa"
 

@@ -194,7 +194,8 @@ Task<Result<>> DomainVm::reconnect_exports(std::function<bool(const std::string&
     const Result<Json> nodes =
         co_await get_monitor().execute_command("query-named-block-nodes", flat, kNoCommandTimeout);
     // The query reads the bitmap directory of each qcow2 image, and fails like any other request.
-    if (!nodes && nodes.error().code == ErrorCode::kFailedPrecondition) {
+    // After QEMU has closed an image, it fails permanently for another reason.
+    if (!nodes && nodes.error().message.find("bitmap") != std::string::npos) {
       continue;
     }
     CO_RETURN_IF_ERROR(nodes);
