@@ -17,12 +17,12 @@ using testing::Not;
 
 class MemoryTransferTest : public testing::Test {
  protected:
-  void start_transfer(bool is_single_pass = false) {
+  void start_transfer(CopyMode mode = CopyMode::kAccelerated) {
     simulation_.run([&](Runtime& runtime) -> Task<> {
       transfer_ = std::make_unique<MemoryTransfer>(
           monitor_, meter_, runtime.get_network().listen("unix:/memory").value(),
           hypervisor::PrecopyOptions{.memory_link = link_, .pause_deadline = 250ms, .converge_timeout = 1min},
-          is_single_pass, /*qemu_major_version=*/10);
+          mode, /*qemu_major_version=*/10);
       tasks_.spawn(serve_commands());
       tasks_.spawn([this]() -> Task<> { result_ = co_await transfer_->copy_memory({}, 1min); });
       co_return;
@@ -94,8 +94,22 @@ TEST_F(MemoryTransferTest, GuestThatSuspendsItselfJustBeforeTheStopGetsNoFinalPa
 }
 
 TEST_F(MemoryTransferTest, SecondPassOfASinglePassCopyPreventsTheFinalPass) {
-  start_transfer(/*is_single_pass=*/true);
+  start_transfer(CopyMode::kSinglePass);
   report_pass(2, /*is_old=*/false);
+  report_switchover();
+  EXPECT_THAT(commands_, Not(Contains("migrate-continue")));
+  EXPECT_ERROR(result_, ErrorCode::kFailedPrecondition);
+}
+
+TEST_F(MemoryTransferTest, ALongPassOfAThrottledEmulatedGuestPreventsTheFinalPass) {
+  start_transfer(CopyMode::kEmulatedWithThrottle);
+  for (const int pass : {2, 3}) {
+    simulation_.run_for(pass == 2 ? 10s : 3s);
+    report_pass(pass, /*is_old=*/false);
+  }
+  simulation_.run_for(5s);
+  EXPECT_OK(result_);
+  report_pass(4, /*is_old=*/false);
   report_switchover();
   EXPECT_THAT(commands_, Not(Contains("migrate-continue")));
   EXPECT_ERROR(result_, ErrorCode::kFailedPrecondition);

@@ -117,6 +117,7 @@ class QemuVm : public hypervisor::VirtualMachine {
     bool should_keep_pause = false;
   };
   uint32_t get_max_channel_count() const;
+  CopyMode select_copy_mode() const;
   Task<Result<>> prepare_guest_for_copy();
   Task<Result<std::string>> copy_memory_and_state(Future<TimePoint> stop_time);
   Task<Result<std::vector<std::string>>> inspect_stopped_disks();
@@ -180,6 +181,7 @@ class QemuVm : public hypervisor::VirtualMachine {
   TimePoint load_end_time_ = TimePoint::min();
   // Set on a source from precopy_memory until resume.
   std::unique_ptr<MemoryTransfer> transfer_;
+  bool has_last_copy_diverged_ = false;
   // Set on a source from prepare_handoff until precopy_memory, if it cannot use a socket pair.
   std::unique_ptr<Listener> memory_listener_;
   // Only under libvirt.

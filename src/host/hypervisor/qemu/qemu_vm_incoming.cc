@@ -45,7 +45,7 @@ Task<Result<>> QemuVm::initialize_incoming() {
 Task<Result<hypervisor::MemoryListener>> QemuVm::listen_for_memory(uint32_t max_channel_count) {
   const hypervisor::MemoryListener listener{process_->get_directory().get_incoming_memory_address(),
                                             std::clamp(max_channel_count, 1U, get_max_channel_count())};
-  CO_RETURN_IF_ERROR(co_await configure_channels(monitor_, listener.channel_count));
+  CO_RETURN_IF_ERROR(co_await configure_channels(monitor_, listener.channel_count, /*may_throttle=*/false));
   CO_RETURN_IF_ERROR(co_await run_command("migrate-incoming", {{"uri", listener.address}}));
   co_return listener;
 }

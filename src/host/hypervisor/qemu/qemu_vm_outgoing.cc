@@ -69,6 +69,17 @@ uint32_t QemuVm::get_max_channel_count() const {
   return version_.first < kMultifdMajorVersion || count < 2 ? 1 : 1 + std::min(count, kMaxChannelCount);
 }
 
+CopyMode QemuVm::select_copy_mode() const {
+  const wire::QemuMachine& machine = config_.spec.qemu().machine();
+  if (needs_single_pass(machine, version_.first)) {
+    return CopyMode::kSinglePass;
+  }
+  if (machine.accelerator() != "tcg") {
+    return CopyMode::kAccelerated;
+  }
+  return has_last_copy_diverged_ ? CopyMode::kEmulatedWithThrottle : CopyMode::kEmulatedWithoutThrottle;
+}
+
 wire::MemoryProgress QemuVm::get_memory_progress() const {
   return transfer_ ? transfer_->get_progress() : wire::MemoryProgress();
 }
@@ -92,9 +103,8 @@ Task<Result<>> QemuVm::precopy_memory(hypervisor::PrecopyOptions options) {
     listener.reset();
   }
   interruptions_ = options.interruptions;
-  transfer_ = std::make_unique<MemoryTransfer>(
-      monitor_, meter_, std::move(listener), std::move(options),
-      needs_single_pass(config_.spec.qemu().machine(), version_.first), version_.first);
+  transfer_ = std::make_unique<MemoryTransfer>(monitor_, meter_, std::move(listener), std::move(options),
+                                               select_copy_mode(), version_.first);
   notify_state_observer();
   co_return {};
 }
@@ -242,6 +252,7 @@ Task<Result<>> QemuVm::resume_outgoing() {
                              .should_keep_pause = is_paused_by_client_ || (config_.spec.qemu().has_domain() &&
                                                                            !transfer_->has_started())};
   is_cleanup_pending_ = transfer_->has_started() && version_ < kFirstVersionWithoutDrainingCleanup;
+  has_last_copy_diverged_ = transfer_->get_progress().has_diverged();
   transfer_.reset();
   const Future<Result<>> result;
   abort_.spawn([=, this]() -> Task<> { result.set_value(co_await abort_migration(options)); });

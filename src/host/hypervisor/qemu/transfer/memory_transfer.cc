@@ -47,9 +47,9 @@ hypervisor::MemorySample parse_sample(const Json& status, const wire::MemoryUsag
 // QEMU decides when to throttle: after two periods of at least 1 s in which the guest dirtied more than half
 // of what was sent. These parameters make each such decision apply the policy's value. With a downtime limit
 // of 0, QEMU stops the guest when the first pass ends.
-Json make_limits(const hypervisor::MemoryConvergence& convergence, bool is_single_pass) {
+Json make_limits(const hypervisor::MemoryConvergence& convergence, CopyMode mode) {
   const uint64_t percentage = std::max(convergence.get_throttle_percentage(), kIdleThrottlePercentage);
-  return {{"downtime-limit", is_single_pass ? 0 : convergence.get_downtime_limit() / 1ms},
+  return {{"downtime-limit", mode == CopyMode::kSinglePass ? 0 : convergence.get_downtime_limit() / 1ms},
           {"cpu-throttle-initial", percentage},
           {"max-cpu-throttle", percentage},
           {"cpu-throttle-increment", 99}};
@@ -65,12 +65,12 @@ TimePoint get_event_time(const Json& event) {
 
 }  // namespace
 
-Task<Result<>> configure_channels(QmpClient& monitor, uint32_t channel_count) {
+Task<Result<>> configure_channels(QmpClient& monitor, uint32_t channel_count, bool may_throttle) {
   // A destination must read a qcow2 image's metadata only after the commit, when its cache is current.
   // The commit confirms the load instead of the return path, which version 0.2.0 of handoff-host enabled.
   // See start_final_pass for the pause.
   const std::map<std::string, bool> capabilities{{"events", true},
-                                                 {"auto-converge", true},
+                                                 {"auto-converge", may_throttle},
                                                  {"late-block-activate", true},
                                                  {"multifd", channel_count > 1},
                                                  {"pause-before-switchover", true},
@@ -96,13 +96,12 @@ Task<Result<bool>> query_capability(QmpClient& monitor, std::string name) {
 }
 
 MemoryTransfer::MemoryTransfer(QmpClient& monitor, MemoryMeter& meter, std::unique_ptr<Listener> listener,
-                               hypervisor::PrecopyOptions options, bool is_single_pass,
-                               uint64_t qemu_major_version)
+                               hypervisor::PrecopyOptions options, CopyMode mode, uint64_t qemu_major_version)
     : monitor_(monitor),
       meter_(meter),
       listener_(std::move(listener)),
       options_(std::move(options)),
-      is_single_pass_(is_single_pass),
+      mode_(mode),
       qemu_major_version_(qemu_major_version) {
   measurements_.spawn(meter_.measure_periodically(kCopyMeasurementInterval));
 }
@@ -111,7 +110,7 @@ Task<Result<>> MemoryTransfer::copy_memory(Future<TimePoint> stop_time, Duration
   stop_time_ = std::move(stop_time);
   has_started_ = true;
   convergence_.emplace(options_, meter_.get_total_bytes(), meter_.get_usage(), get_time());
-  Json limits = make_limits(*convergence_, is_single_pass_);
+  Json limits = make_limits(*convergence_, mode_);
   if (is_external()) {
     CO_RETURN_IF_ERROR(co_await wait_for_external_start(limits));
     convergence_.emplace(options_, meter_.get_total_bytes(), meter_.get_usage(), get_time());
@@ -136,18 +135,26 @@ Task<Result<>> MemoryTransfer::copy_memory(Future<TimePoint> stop_time, Duration
     const hypervisor::MemorySample sample = parse_sample(status, meter_.get_usage());
     throttle_duration_ = hypervisor::get_throttle_duration(sample.throttle_percentage);
     record_interruption(throttle_duration_);
-    CO_RETURN_IF_ERROR(convergence_->record_sample(sample, get_time()));
+    CO_RETURN_IF_ERROR(record_sample(sample));
     if (convergence_->get_progress().pass_count() > 1) {
       measurements_.cancel_all();
     }
     // A client of libvirt, such as Nova, may have raised the downtime limit above the pause deadline.
-    if (Json new_limits = make_limits(*convergence_, is_single_pass_);
-        new_limits != limits || is_external()) {
+    if (Json new_limits = make_limits(*convergence_, mode_); new_limits != limits || is_external()) {
       limits = std::move(new_limits);
       CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate-set-parameters", limits, freeze_timeout));
     }
   }
   co_return co_await completed_.wait();
+}
+
+Result<> MemoryTransfer::record_sample(const hypervisor::MemorySample& sample) {
+  Result<> result = convergence_->record_sample(sample, get_time());
+  if (!result && convergence_->get_progress().has_diverged() && mode_ == CopyMode::kEmulatedWithoutThrottle &&
+      !is_external()) {
+    result.error().message += "; only the next attempt throttles this emulated guest";
+  }
+  return result;
 }
 
 Result<> MemoryTransfer::check_guest_stopped() const {
@@ -188,6 +195,14 @@ void MemoryTransfer::handle_event(const Json& event) {
   }
   const bool is_later_pass = name == "MIGRATION_PASS" && get_integer(event, "/data/pass") > 1;
   if (is_later_pass) {
+    if (has_unsafe_timer_ && synchronization_time_ <= get_time() - kMinTimerSynchronizationAge &&
+        !has_started_final_pass()) {
+      completed_.set_value(make_error(ErrorCode::kFailedPrecondition,
+                                      "a later pass took over {}, so the emulator's copy of the RAM may lack "
+                                      "writes; repeat the migration{}",
+                                      format_duration(kMinTimerSynchronizationAge),
+                                      is_external() ? " without --auto-converge" : ""));
+    }
     synchronization_time_ = get_event_time(event);
     // Unless the guest is busy, the remaining passes take milliseconds.
     options_.memory_link->request_switchover();
@@ -198,7 +213,7 @@ void MemoryTransfer::handle_event(const Json& event) {
   has_guest_resumed_ |= name == "RESUME" && stop_time_.is_ready();
   // A single pass synchronizes at its start and in the final pass. QEMU 8 and 11.1 start another pass
   // instead.
-  if (is_single_pass_ && is_later_pass && !has_started_final_pass()) {
+  if (mode_ == CopyMode::kSinglePass && is_later_pass && !has_started_final_pass()) {
     completed_.set_value(
         make_error(ErrorCode::kFailedPrecondition,
                    "QEMU did not stop the guest after one pass, so its copy of the RAM may lack writes; boot "
@@ -310,7 +325,9 @@ Task<Result<>> MemoryTransfer::start_migration(Json parameters) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "the destination's handoff-host is too old to accept memory channels");
   }
-  CO_RETURN_IF_ERROR(co_await configure_channels(monitor_, options_.memory_link->get_channel_count()));
+  CO_RETURN_IF_ERROR(co_await configure_channels(monitor_, options_.memory_link->get_channel_count(),
+                                                 mode_ != CopyMode::kEmulatedWithoutThrottle));
+  has_unsafe_timer_ = mode_ == CopyMode::kEmulatedWithThrottle;
   CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate-set-parameters", std::move(parameters)));
   if (listener_) {
     tasks_.spawn(accept_channels());
@@ -348,7 +365,13 @@ Task<Result<>> MemoryTransfer::wait_for_external_start(Json parameters) {
     co_return make_error(ErrorCode::kTimeout, "libvirt did not start to copy the memory within {}",
                          format_duration(timeout));
   }
-  co_return co_await set_external_hold(options_.memory_link->report_external_copy(0));
+  CO_RETURN_IF_ERROR(co_await set_external_hold(options_.memory_link->report_external_copy(0)));
+  if (mode_ == CopyMode::kEmulatedWithoutThrottle || mode_ == CopyMode::kEmulatedWithThrottle) {
+    // The events that QEMU sends before its response may already show a long pass.
+    has_unsafe_timer_ = true;
+    CO_ASSIGN_OR_RETURN(has_unsafe_timer_, co_await query_capability(monitor_, "auto-converge"));
+  }
+  co_return {};
 }
 
 // The final pass has no bandwidth limit.

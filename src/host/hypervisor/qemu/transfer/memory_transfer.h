@@ -6,8 +6,19 @@
 
 namespace handoff::qemu {
 
+// How a copy avoids the writes that QEMU's emulator loses at a synchronization of its dirty bitmap.
+enum class CopyMode {
+  kAccelerated,
+  // See needs_single_pass.
+  kSinglePass,
+  // Throttling starts a timer that synchronizes within a pass of over 5 s, which can end the logging of a
+  // page. The copy aborts after such a pass. In an external migration, libvirt's client decides.
+  kEmulatedWithoutThrottle,
+  kEmulatedWithThrottle,
+};
+
 // Sets the capabilities on which both sides must agree. With more than one channel, all but one use multifd.
-Task<Result<>> configure_channels(QmpClient& monitor, uint32_t channel_count);
+Task<Result<>> configure_channels(QmpClient& monitor, uint32_t channel_count, bool may_throttle);
 Task<Result<bool>> query_capability(QmpClient& monitor, std::string name);
 
 // One outgoing migration of QEMU, whose channels go to options.memory_link. Destruction closes them. Like the
@@ -17,7 +28,7 @@ Task<Result<bool>> query_capability(QmpClient& monitor, std::string name);
 class MemoryTransfer {
  public:
   MemoryTransfer(QmpClient& monitor, MemoryMeter& meter, std::unique_ptr<Listener> listener,
-                 hypervisor::PrecopyOptions options, bool is_single_pass, uint64_t qemu_major_version);
+                 hypervisor::PrecopyOptions options, CopyMode mode, uint64_t qemu_major_version);
   ~MemoryTransfer() { options_.memory_link->close(); }
 
   // Returns when QEMU has stopped the guest, flushed its disks and written its last byte. It then no longer
@@ -47,6 +58,7 @@ class MemoryTransfer {
   void yank_channels();
 
  private:
+  Result<> record_sample(const hypervisor::MemorySample& sample);
   Task<> classify_stop();
   Task<> measure_freezes();
   void record_interruption(Duration duration) const;
@@ -63,8 +75,9 @@ class MemoryTransfer {
   MemoryMeter& meter_;
   std::unique_ptr<Listener> listener_;
   hypervisor::PrecopyOptions options_;
-  // See needs_single_pass.
-  bool is_single_pass_;
+  CopyMode mode_;
+  // An emulated guest's copy has the capability auto-converge.
+  bool has_unsafe_timer_ = false;
   uint64_t qemu_major_version_;
   // Set when the copy starts.
   std::optional<hypervisor::MemoryConvergence> convergence_;
