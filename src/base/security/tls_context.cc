@@ -68,7 +68,7 @@ Result<TlsContext> TlsContext::load(const TlsFiles& files) {
   FileContents contents = read_files(files).value_or(FileContents());
   state->credentials = load_retained_credentials(files, contents);
   if (state->credentials) {
-    const TlsContext context(std::move(state));
+    TlsContext context(std::move(state));
     // The caller's next reload_files reports the failure.
     std::ignore = context.reload_files();
     return context;
