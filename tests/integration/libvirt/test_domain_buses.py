@@ -35,7 +35,7 @@ class ReadingGuest:
         devices = format_handoff_disk("root", "vda", "<boot order='1'/>") + device.replace(
             "</disk>", "<boot order='2'/><iotune><read_iops_sec>10</read_iops_sec></iotune></disk>")
         serial = f"<serial type='pty'><log file='{self.console_path}' append='on'/></serial>"
-        self.libvirtd = start_minimal_domain(self.cluster, directory, devices + serial, is_idle=False)
+        self.libvirtd = start_minimal_domain(self.cluster, directory, devices + serial, firmware="")
         self.assert_guest_continues()
 
     def count_reads(self):

@@ -54,18 +54,22 @@ def reload_host(cluster, name):
     wait_until(lambda: get_epoch() > previous_epoch, "the new daemon has the domain")
 
 
-def start_minimal_domain(cluster, directory, devices, is_idle=True):
-    """Starts the adopted domain "minimal" on host-0, and returns its Libvirtd. An idle one has no BIOS."""
-    libvirtd = cluster.libvirtds["host-0"]
+def define_minimal_domain(libvirtd, directory, devices, firmware=None, name="minimal"):
+    """Without `firmware`, the guest executes no code and sends no request."""
     (directory / "firmware").write_bytes(HALTING_FIRMWARE)
-    loader = f"<loader type='rom'>{directory}/firmware</loader>" if is_idle else ""
-    (directory / "minimal.xml").write_text(f"""<domain type='qemu'><name>minimal</name>
-      <memory unit='MiB'>32</memory><os><type arch='x86_64' machine='pc'>hvm</type>{loader}</os>
-      <devices>{devices}</devices></domain>""")
+    firmware = f"<loader type='rom'>{directory}/firmware</loader>" if firmware is None else firmware
+    (directory / "minimal.xml").write_text(f"""<domain type='qemu'><name>{name}</name>
+      <memory unit='MiB'>128</memory><os><type arch='x86_64' machine='pc'>hvm</type>{firmware}</os>
+      <features><acpi/></features><devices>{devices}</devices></domain>""")
     libvirtd.run_virsh("define", directory / "minimal.xml")
+
+
+def start_minimal_domain(cluster, directory, devices, firmware=None):
+    """Starts the adopted domain "minimal" on host-0, and returns its Libvirtd."""
+    define_minimal_domain(cluster.libvirtds["host-0"], directory, devices, firmware)
     cluster.run_json("vm", "adopt", "minimal", "--host", "host-0")
     cluster.run_json("vm", "start", "minimal", "--host", "host-0")
-    return libvirtd
+    return cluster.libvirtds["host-0"]
 
 
 def format_handoff_disk(name, target, elements=""):

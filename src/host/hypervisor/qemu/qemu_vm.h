@@ -69,6 +69,7 @@ class QemuVm : public hypervisor::VirtualMachine {
   GuestNetwork& get_guest_network() { return guest_network_; }
   // See QueueProbe::set_disk_indexes.
   void set_disk_devices(std::map<std::string, size_t> disk_indexes);
+  bool is_incoming() const { return is_incoming_; }
   bool is_migrating_externally() const { return transfer_ && transfer_->is_external(); }
   // Changes LibvirtDomain.live_xml, so that the destination keeps the modes of the write caches.
   Task<Result<>> add_write_cache_modes(std::string& live_xml);

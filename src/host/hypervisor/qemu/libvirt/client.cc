@@ -107,6 +107,19 @@ Result<DomainHandle> Session::find_domain(const std::string& uuid) {
   return take_domain(virDomainLookupByUUIDString(connection.get(), uuid.c_str()), "find the domain");
 }
 
+Result<std::vector<DomainHandle>> Session::list_domains(unsigned flags) {
+  ASSIGN_OR_RETURN(const auto connection, get_connection());
+  virDomainPtr* domains = nullptr;
+  const int count = virConnectListAllDomains(connection.get(), &domains, flags);
+  RETURN_IF_ERROR(check_libvirt_call(count, "list the domains"));
+  const std::unique_ptr<virDomainPtr, decltype(&free)> array(domains, free);
+  std::vector<DomainHandle> handles;
+  for (virDomainPtr domain : std::span(domains, count)) {
+    handles.emplace_back(domain, virDomainFree);
+  }
+  return handles;
+}
+
 Result<> Session::watch_for_stop(const DomainHandle& domain) {
   if (subscription_) {
     return {};

@@ -30,6 +30,8 @@ class Session {
   // Connects again if libvirtd has restarted.
   Result<std::shared_ptr<virConnect>> get_connection();
   Result<DomainHandle> find_domain(const std::string& uuid);
+  // `flags` are those of virConnectListAllDomains.
+  Result<std::vector<DomainHandle>> list_domains(unsigned flags);
   // Subscribes to the first stop of `domain`, which belongs to the current connection.
   Result<> watch_for_stop(const DomainHandle& domain);
   // Returns its virDomainEventStoppedDetailType, or nullopt if it does not arrive soon.

@@ -313,6 +313,40 @@ Result<> undefine_domain(Session& session, const std::string& uuid) {
   return check_libvirt_call(virDomainUndefineFlags(domain.get(), flags), "undefine the domain");
 }
 
+Result<> check_variable_store_is_unused(Session& session, const wire::LibvirtDomain& domain) {
+  if (domain.nvram_path().empty()) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const auto own, describe_domain(domain.xml()));
+  ASSIGN_OR_RETURN(const auto candidates, session.list_domains(/*flags=*/0));
+  for (const DomainHandle& candidate : candidates) {
+    for (const unsigned scope : {VIR_DOMAIN_AFFECT_LIVE, VIR_DOMAIN_AFFECT_CONFIG}) {
+      const Result<DomainDescription> other = describe_scope(candidate, scope);
+      if (!other && other.error().code == ErrorCode::kNotFound) {
+        continue;
+      }
+      RETURN_IF_ERROR(other);
+      if (other->uuid != domain.uuid() &&
+          (other->nvram_path == domain.nvram_path() || other->name == own.name)) {
+        return make_error(
+            ErrorCode::kFailedPrecondition,
+            "another domain of this host has the name or the UEFI variable store {}; rename it or "
+            "move its store: name={} uuid={}",
+            domain.nvram_path(), other->name, other->uuid);
+      }
+    }
+  }
+  return {};
+}
+
+Result<> remove_abandoned_variable_store(Session& session, const std::string& uuid, const std::string& path) {
+  RETURN_IF_ERROR(wait_until_inactive(session, uuid));
+  if (const auto domain = session.find_domain(uuid); !domain && domain.error().code == ErrorCode::kNotFound) {
+    remove_private_variable_store(path);
+  }
+  return {};
+}
+
 Result<> create_domain(Session& session, const std::string& xml) {
   ASSIGN_OR_RETURN(const auto connection, session.get_connection());
   RETURN_IF_ERROR(take_domain(virDomainCreateXML(connection.get(), xml.c_str(), VIR_DOMAIN_START_PAUSED),

@@ -50,6 +50,11 @@ Result<> bind_managed_definition(Session& session, const std::string& uuid, cons
                                  const hypervisor::ExportBinding& binding);
 // Keeps the variable store, whose file other hosts may share.
 Result<> undefine_domain(Session& session, const std::string& uuid);
+// Fails if another domain of this host has the path of the variable store, or the name from which libvirt
+// derives the default path.
+Result<> check_variable_store_is_unused(Session& session, const wire::LibvirtDomain& domain);
+// Calls remove_private_variable_store, unless the domain is still defined or active.
+Result<> remove_abandoned_variable_store(Session& session, const std::string& uuid, const std::string& path);
 // Starts a paused QEMU. An existing definition stays unchanged.
 Result<> create_domain(Session& session, const std::string& xml);
 Result<> resume_domain(Session& session, const std::string& uuid);

@@ -10,20 +10,15 @@ namespace {
 constexpr Duration kScanInterval = 1s;
 
 Result<std::vector<std::string>> list_unmanaged_domains(Session& session) {
-  ASSIGN_OR_RETURN(const auto connection, session.get_connection());
-  virDomainPtr* domains = nullptr;
-  const int count = virConnectListAllDomains(connection.get(), &domains, VIR_CONNECT_LIST_DOMAINS_ACTIVE);
-  RETURN_IF_ERROR(check_libvirt_call(count, "list the domains"));
-  const std::unique_ptr<virDomainPtr, decltype(&free)> array(domains, free);
+  ASSIGN_OR_RETURN(const auto domains, session.list_domains(VIR_CONNECT_LIST_DOMAINS_ACTIVE));
   std::vector<std::string> names;
-  for (virDomainPtr domain : std::span(domains, count)) {
-    if (!take_string(virDomainGetMetadata(domain, VIR_DOMAIN_METADATA_ELEMENT, kMarkerNamespace,
+  for (const DomainHandle& domain : domains) {
+    if (!take_string(virDomainGetMetadata(domain.get(), VIR_DOMAIN_METADATA_ELEMENT, kMarkerNamespace,
                                           VIR_DOMAIN_AFFECT_LIVE),
                      "read the marker") &&
         virGetLastErrorCode() == VIR_ERR_NO_DOMAIN_METADATA) {
-      names.emplace_back(virDomainGetName(domain));
+      names.emplace_back(virDomainGetName(domain.get()));
     }
-    virDomainFree(domain);
   }
   std::ranges::sort(names);
   return names;

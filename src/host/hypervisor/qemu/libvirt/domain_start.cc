@@ -78,11 +78,12 @@ Result<wire::LibvirtDomain> restore_definition(Session& session, const wire::Lib
                       "and start it there",
                       last_host);
   }
+  RETURN_IF_ERROR(check_variable_store_is_unused(session, domain));
+  RETURN_IF_ERROR(domain.is_persistent() ? define_domain(session, domain.xml())
+                                         : replace_stale_definition(session, domain));
   if (!is_last_host || access(domain.nvram_path().c_str(), F_OK) != 0) {
     RETURN_IF_ERROR(write_variable_store(domain));
   }
-  RETURN_IF_ERROR(domain.is_persistent() ? define_domain(session, domain.xml())
-                                         : replace_stale_definition(session, domain));
   return domain;
 }
 
@@ -282,6 +283,7 @@ Task<Result<std::unique_ptr<DomainVm>>> create_incoming_domain(const DriverConte
     co_return vm;
   }
   const auto prepare_host = [](Session& session, const wire::LibvirtDomain& incoming) -> Result<> {
+    RETURN_IF_ERROR(check_variable_store_is_unused(session, incoming));
     RETURN_IF_ERROR(replace_stale_definition(session, incoming));
     // QEMU migrates the contents. An existing file may be the one that the source uses.
     return access(incoming.nvram_path().c_str(), F_OK) == 0 ? Result<>() : write_variable_store(incoming);

@@ -71,8 +71,15 @@ DomainVm::~DomainVm() {
     directory.start_removal_of_unneeded_files();
   }
   // In an external migration, libvirt's client decides about the definition.
-  if (end_cause_ == hypervisor::EndCause::kHandedOff && !is_migrating_externally()) {
+  const bool has_left = end_cause_ == hypervisor::EndCause::kHandedOff && !is_migrating_externally();
+  if (has_left) {
     client_->enqueue([uuid = uuid_](Session& session) { std::ignore = undefine_domain(session, uuid); });
+  }
+  const std::string& store_path = get_config().spec.qemu().domain().nvram_path();
+  if (!store_path.empty() && (has_left || (is_incoming() && !get_config().external_start))) {
+    client_->enqueue([uuid = uuid_, store_path](Session& session) {
+      std::ignore = remove_abandoned_variable_store(session, uuid, store_path);
+    });
   }
 }
 

@@ -1,7 +1,9 @@
 #include "host/hypervisor/qemu/libvirt/variable_store.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <zlib.h>
 
 #include <filesystem>
@@ -18,6 +20,9 @@ using uring::check_system_call;
 
 // QEMU's limit for all flash devices of an x86 machine.
 constexpr size_t kMaxStoreSize = 16 * kMiB;
+constexpr std::string_view kDefaultStoreDirectory = "/var/lib/libvirt/qemu/nvram/";
+constexpr std::array<uint64_t, 5> kLocalFileSystemTypes{EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
+                                                        TMPFS_MAGIC, OVERLAYFS_SUPER_MAGIC};
 
 }  // namespace
 
@@ -50,10 +55,11 @@ Result<> read_variable_store(wire::LibvirtDomain& domain) {
 }
 
 Result<> write_variable_store(const wire::LibvirtDomain& domain) {
-  if (domain.nvram().empty()) {
-    return {};
-  }
   const std::string& path = domain.nvram_path();
+  if (domain.nvram().empty()) {
+    const int status = unlink(path.c_str());
+    return check_system_call(status != 0 && errno == ENOENT ? 0 : status, "remove", path);
+  }
   uLongf size = std::min<size_t>(domain.nvram_size(), kMaxStoreSize);
   std::vector<Bytef> contents(size);
   if (uncompress(contents.data(), &size, reinterpret_cast<const Bytef*>(domain.nvram().data()),
@@ -70,6 +76,14 @@ Result<> write_variable_store(const wire::LibvirtDomain& domain) {
     return make_error(ErrorCode::kIoError, "cannot write the variable store {}: errno={}", path, errno);
   }
   return {};
+}
+
+void remove_private_variable_store(const std::string& path) {
+  struct statfs file_system{};
+  if (path.starts_with(kDefaultStoreDirectory) && statfs(path.c_str(), &file_system) == 0 &&
+      std::ranges::count(kLocalFileSystemTypes, static_cast<uint64_t>(file_system.f_type)) != 0) {
+    unlink(path.c_str());
+  }
 }
 
 }  // namespace handoff::qemu
