@@ -178,7 +178,9 @@ def test_a_snapshot_is_refused_until_the_definition_would_get_its_overlay(guest)
     assert "overlay.qcow2" in guest.run_virsh("host-0", "domblklist", "linux", "--inactive")
 
 
-def test_a_domain_with_a_volume_of_a_storage_pool_boots(cluster, tmp_path):
+def test_a_domain_with_a_volume_of_a_storage_pool_boots(make_cluster, make_libvirtd, tmp_path):
+    # The unpacked libvirt 11 has no storage driver.
+    cluster = start_virsh_cluster(make_cluster(), make_libvirtd, version=9)
     pool_directory = tmp_path / "pool"
     pool_directory.mkdir()
     (pool_directory / "data.raw").write_bytes(bytes(1 << 20))

@@ -12,6 +12,8 @@ constexpr Duration kResumeGracePeriod = 1500ms;
 // Bounds a stop that QEMU could not write to the trace.
 constexpr Duration kMaxTrustedTraceDelay = kResumeGracePeriod;
 constexpr Duration kRequestRetryInterval = 100ms;
+// From the failure of a request until QEMU stops the guest because of it.
+constexpr Duration kMaxErrorStopDelay = 10s;
 
 }  // namespace
 
@@ -102,6 +104,7 @@ Task<> QemuVm::interrupt_blocking_requests(Duration min_delay) {
       resume_grace_end_time_ = TimePoint::min();
       has_interrupted_requests_ = true;
       ++interrupt_count_;
+      last_failure_time_ = get_time();
       (can_retry_reads() ? config_.interrupt_requests : config_.interrupt_writes)();
     }
     co_await sleep_for(delay < min_delay ? min_delay - delay : kInterruptInterval);
@@ -138,11 +141,15 @@ Task<> QemuVm::retry_failed_requests() {
     }
     request_failed_ = {};
     TaskScope interrupter;
-    interrupter.spawn(interrupt_blocking_requests(kInterruptDelay));
+    // Unless requests have just failed, a client of libvirt may have stopped the guest, and need its flush.
+    if (!config_.spec.qemu().has_domain() || get_time() < last_failure_time_ + kMaxErrorStopDelay) {
+      interrupter.spawn(interrupt_blocking_requests(kInterruptDelay));
+    }
     const uint64_t previous_cont_count = cont_count_;
     const std::string status = (co_await query_status("query-status")).value_or("");
     if (status == "io-error") {
       condition_.record_io_error();
+      last_failure_time_ = get_time();
     }
     // Another monitor client has paused the guest on purpose.
     if (is_resumable(status) && !is_client_pause(status) && may_start_guest()) {
