@@ -105,15 +105,17 @@ Task<Result<GroupLock>> lock_between_migrations(LeadershipTerm& term, std::share
   }
 }
 
-Result<std::vector<std::string>> select_disks(const Group& group, const v1::CreateSnapshotRequest& request) {
+Task<Result<std::vector<std::string>>> select_disks(LeadershipTerm& term, Group& group,
+                                                    const v1::CreateSnapshotRequest& request) {
   if (request.has_disk()) {
-    RETURN_IF_ERROR(check_group_has_disk(group, request.disk()));
-    return std::vector{request.disk()};
+    CO_RETURN_IF_ERROR(check_group_has_disk(group, request.disk()));
+    co_return std::vector{request.disk()};
   }
+  CO_RETURN_IF_ERROR(co_await term.groups.check_disk_graph(group, kDiskGraphTimeout));
   // An overlay file above a handoff disk, as from `virsh snapshot-create-as`, has all of the later writes.
   for (const std::string& blocker : group.record.vm().qemu().domain().blockers()) {
     if (wire::is_disk_blocker(blocker)) {
-      return make_error(
+      co_return make_error(
           ErrorCode::kFailedPrecondition,
           "a snapshot of vm {} could lack some of its writes, because {}; --disk takes a snapshot "
           "of one handoff disk",
@@ -121,9 +123,9 @@ Result<std::vector<std::string>> select_disks(const Group& group, const v1::Crea
     }
   }
   if (group.record.disks().empty()) {
-    return make_error(ErrorCode::kFailedPrecondition, "vm {} has no disk", group.get_name());
+    co_return make_error(ErrorCode::kFailedPrecondition, "vm {} has no disk", group.get_name());
   }
-  return std::vector<std::string>(group.record.disks().begin(), group.record.disks().end());
+  co_return std::vector<std::string>(group.record.disks().begin(), group.record.disks().end());
 }
 
 void add_snapshot_record(LeadershipTerm& term, const v1::CreateSnapshotRequest& request,
@@ -178,10 +180,7 @@ Task<Result<v1::Snapshot>> create_snapshot(LeadershipTerm& term, const v1::Creat
   CO_ASSIGN_OR_RETURN(const GroupLock group, co_await lock_between_migrations(term, named));
   CO_RETURN_IF_ERROR(
       attempt.check_unclaimed(*group, [](const std::string& scope) { return scope != kPowerButtonScope; }));
-  if (request.has_vm()) {
-    CO_RETURN_IF_ERROR(co_await term.groups.check_disk_graph(*group, kDiskGraphTimeout));
-  }
-  CO_ASSIGN_OR_RETURN(const std::vector<std::string> disk_names, select_disks(*group, request));
+  CO_ASSIGN_OR_RETURN(const auto disk_names, co_await select_disks(term, *group, request));
   CO_RETURN_IF_ERROR(check_servers_have_space(inventory, disk_names));
   CO_RETURN_IF_ERROR(check_group_fits(inventory, group->record, count_overlay_logs(inventory, disk_names)));
   Result<> result = co_await term.sealer.prepare_seal(*group, disk_names, kMaxSnapshotDepth);
@@ -203,6 +202,14 @@ Task<Result<v1::Snapshot>> create_snapshot(LeadershipTerm& term, const v1::Creat
       *group, disk_names,
       std::bind_front(add_snapshot_record, std::ref(term), std::cref(request), std::ref(attempt)));
   result = co_await term.sealer.apply_seal(*group);
+  // An overlay from just before the seal has frozen one disk earlier than the others.
+  if (result && disk_names.size() > 1) {
+    const auto confirmed_names = co_await select_disks(term, *group, request);
+    if (!confirmed_names && check_snapshot_is_complete(inventory, request.name(), attempt, "")) {
+      inventory.erase_snapshot(request.name());
+      result = Failure(confirmed_names.error());
+    }
+  }
   if (const auto snapshot = resolve_snapshot(inventory, request.name())) {
     term.usage.refresh_after_seal(list_charged_log_ids(inventory, (*snapshot)->record));
   }

@@ -74,17 +74,27 @@ Result<> run_start_hook(const std::string& socket_path, std::string_view operati
   });
 }
 
+Result<> run_pin_hook(const std::string& socket_path, pugi::xml_node status) {
+  const std::string vm_name =
+      status.child("domain").select_node(kMarkerPath).node().attribute("name").value();
+  Result<> result = call_host(socket_path, [&](HookClient& client) { return client.pin_vm(vm_name); });
+  // Until its reload after an upgrade, a daemon of version 0.3 gives this answer to the first resume of a
+  // boot.
+  const bool is_old_boot = !result && result.error().message.ends_with(" does not run vm " + vm_name) &&
+                           !status.select_nodes("self::*[@state='paused'][not(lockstate or job)]").empty();
+  return is_old_boot ? Result<>() : result;
+}
+
 // Prints nothing unless the domain's XML must change.
 Result<> run_hook(const std::string& socket_path, const std::string& domain_name,
                   std::string_view operation) {
   // The lock driver sends these two operations, without any XML.
-  if (operation == "pin" || operation == "supervise") {
-    const pugi::xml_document status = load_status(domain_name);
-    const pugi::xml_node domain = status.child("domstatus").child("domain");
-    const std::string vm_name = domain.select_node(kMarkerPath).node().attribute("name").value();
-    return operation == "pin"
-               ? call_host(socket_path, [&](HookClient& client) { return client.pin_vm(vm_name); })
-               : run_start_hook(socket_path, operation, domain, "");
+  if (operation == "pin") {
+    return run_pin_hook(socket_path, load_status(domain_name).child("domstatus"));
+  }
+  if (operation == "supervise") {
+    return run_start_hook(socket_path, operation, load_status(domain_name).child("domstatus").child("domain"),
+                          "");
   }
   const std::string xml(std::istreambuf_iterator<char>(std::cin), {});
   if (operation != "migrate" && operation != "start" && operation != "started" && operation != "release") {

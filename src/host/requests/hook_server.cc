@@ -216,7 +216,7 @@ Task<Result<rpc::Reply<wire::Empty>>> HookServer::pin_vm(rpc::Call<wire::PinVmRe
                          return run_with_timeout(commit_pin(vm_name, shard), kPinTimeout,
                                                  "the commit of the pin");
                        }),
-      {ErrorCode::kFailedPrecondition, fmt::format("host {} does not run vm {}", host_name_, vm_name)});
+      {ErrorCode::kFailedPrecondition, fmt::format("host {} does not have vm {}", host_name_, vm_name)});
 }
 
 Task<Result<rpc::Reply<wire::DomainStartResponse>>> HookServer::admit_start(

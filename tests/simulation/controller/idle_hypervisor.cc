@@ -25,7 +25,7 @@ class IdleVm : public VirtualMachine {
   IdleVm(GuestTable& guests, const VmConfig& config, std::string host_name)
       : guests_(guests),
         name_(config.spec.name()),
-        guest_{std::move(host_name)},
+        guest_{.host_name = std::move(host_name), .set_pin = config.set_pin},
         run_deadline_(config.run_deadline),
         publish_spec_(config.publish_spec) {
     run_deadline_->set_observer([this] { record_run_deadline(); });

@@ -13,6 +13,7 @@ struct GuestTable {
   struct RunningGuest {
     std::string host_name;
     Future<hypervisor::VmExit> exit;
+    std::function<void(wire::DomainPin)> set_pin;
   };
 
   // What the libvirt of host_name has.
