@@ -22,8 +22,8 @@ capacity restores the mode without the source's help. That covers a source of ve
 version 0.1 had already migrated, unless the guest has read the configuration since. It is not enough in general: under SeaBIOS,
 whose driver cannot flush, QEMU turns the cache off without updating the byte, and the check would fail.
 
-The code needs only a monitor, so libvirt domains can use it. A device behind a PCIe port has no legacy region unless its
-model is `virtio-transitional`; with such a device in write-through mode, the migration aborts.
+A device behind a PCIe port has no legacy region unless its model is `virtio-transitional`. Adopted domains therefore
+[start the destination with the cache off](../bugs/qemu/write-through-lost-on-qcow2-disk.md) after all.
 
 ## Other disk state
 
