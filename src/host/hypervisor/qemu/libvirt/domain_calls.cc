@@ -55,7 +55,7 @@ Result<DomainDescription> describe_scope(const DomainHandle& domain, unsigned sc
 }
 
 // Returns null unless disk_name is an image of a device.
-const DomainDisk* find_user(const DomainDescription& description, const std::string& disk_name) {
+const DomainDisk* find_device_of_disk(const DomainDescription& description, const std::string& disk_name) {
   const auto user = std::ranges::find_if(
       description.disks, [&](const DomainDisk& device) { return device.find_image(disk_name) != nullptr; });
   return user == description.disks.end() ? nullptr : &*user;
@@ -377,7 +377,7 @@ Result<> plug_disk(Session& session, const std::string& uuid, const hypervisor::
     ASSIGN_OR_RETURN(const auto description, describe_scope(domain, scope));
     const std::vector<DomainDisk>& devices = description.disks;
     const auto drive = std::ranges::find(devices, target, &DomainDisk::target);
-    if (const DomainDisk* user = find_user(description, disk.disk_name)) {
+    if (const DomainDisk* user = find_device_of_disk(description, disk.disk_name)) {
       if (user->target != target) {
         return make_error(ErrorCode::kFailedPrecondition, "disk {} already has the target {}", disk.disk_name,
                           user->target);
@@ -414,7 +414,7 @@ Result<> unplug_disk(Session& session, const std::string& uuid, const std::strin
     }
     const auto is_unplugged = [&]() -> Result<bool> {
       ASSIGN_OR_RETURN(const auto later, describe_scope(domain, scope));
-      return find_user(later, disk_name) == nullptr;
+      return find_device_of_disk(later, disk_name) == nullptr;
     };
     RETURN_IF_ERROR(poll_until(is_unplugged, kUnplugTimeout, "the guest has not released the device"));
   }
