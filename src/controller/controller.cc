@@ -4,6 +4,7 @@
 #include "base/common/log.h"
 #include "base/common/names.h"
 #include "base/io/race.h"
+#include "controller/catalog/catalog_reach.h"
 #include "controller/handlers/alert_metrics.h"
 #include "controller/handlers/cluster_summary.h"
 #include "controller/handlers/report_handlers.h"
@@ -126,6 +127,11 @@ Controller::Controller(Runtime& runtime, MetadataStore& store, ControllerOptions
                                  directory_.get_addresses().begin(), directory_.get_addresses().end());
                              co_return reply;
                            });
+  server_.register_handler(
+      wire::kProbeCatalog, [this](rpc::Call<wire::LogLayout> call) -> Task<Result<rpc::Reply<wire::Empty>>> {
+        CO_RETURN_IF_ERROR(co_await probe_catalog_quorum(probe_clients_, std::move(call.message)));
+        co_return rpc::Reply<wire::Empty>();
+      });
   server_.register_handler(wire::kGetClusterId, [this](const rpc::Call<wire::Empty>& /*call*/) {
     return run_in_term([](LeadershipTerm& term) -> Task<Result<rpc::Reply<wire::GetClusterIdResponse>>> {
       rpc::Reply<wire::GetClusterIdResponse> reply;
@@ -349,6 +355,9 @@ Task<Result<>> Controller::run_term(Catalog& catalog, std::unique_ptr<UnusedInve
   TaskScope scope;
   scope.spawn(serve_after_first_reports());
   scope.spawn(cache_witnesses_while_read_only(term));
+  scope.spawn([this, &catalog, &writer = writer]() -> Task<> {
+    election_->resign(co_await wait_for_connected_standby(catalog, writer, *election_));
+  });
   co_return co_await outcome.wait();
 }
 

@@ -67,6 +67,7 @@ class Controller {
   TimePoint term_start_time_;
   TimePoint first_report_deadline_;
   TaskScope campaign_;
+  rpc::ClientPool probe_clients_{runtime_};
   rpc::Server server_;
 };
 

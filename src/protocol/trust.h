@@ -17,7 +17,7 @@ enum class Contribution {
   kNone,
   // It is quarantined, or its shard is corrupt.
   kAbstention,
-  // It does not vote, and an operator has declared it lost.
+  // It does not vote, and an operator has declared it lost and accepted the loss of its writes.
   kDeclaredLost,
   // Unconfirmed, and it has dropped a write that it may have acknowledged.
   kSuspectVote,
@@ -80,10 +80,11 @@ inline Contribution get_vote_contribution(const LogResponse& response) {
 inline std::optional<std::string_view> describe_distrust(Contribution vote) {
   switch (vote) {
     case Contribution::kVirtualVote:
-      return "virtual, and waits for the other replicas or for 'handoff storage declare-lost'";
+      return "virtual, and waits for the other replicas or for 'handoff storage declare-lost "
+             "--accept-data-loss'";
     case Contribution::kUnconfirmedVote:
       return "unconfirmed since its restart, and waits for the other replicas or for 'handoff storage "
-             "declare-lost'";
+             "declare-lost --accept-data-loss'";
     case Contribution::kSuspectVote:
       return "unconfirmed since its restart, and waits for the other replicas or for 'handoff storage "
              "recover'";

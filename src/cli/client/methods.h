@@ -46,7 +46,7 @@ inline constexpr Method<v1::NameRequest, v1::StorageServer> kDecommissionStorage
     {"DecommissionStorageServer", Retry::kIdempotentChange}};
 inline constexpr Method<v1::NameRequest, v1::StorageServer> kRecommissionStorageServer{
     {"RecommissionStorageServer", Retry::kIdempotentChange}};
-inline constexpr Method<v1::NameRequest, v1::StorageServer> kDeclareStorageServerLost{
+inline constexpr Method<v1::DeclareLostRequest, v1::StorageServer> kDeclareStorageServerLost{
     {"DeclareStorageServerLost", Retry::kIdempotentChange}};
 inline constexpr Method<v1::NameRequest, wire::Empty> kDeleteStorageServer{
     {"DeleteStorageServer", Retry::kNever}};

@@ -22,6 +22,15 @@ Result<Output> check_reboot(Invocation& invocation) {
   return output;
 }
 
+Result<Output> declare_server_lost(Invocation& invocation) {
+  v1::DeclareLostRequest request;
+  request.set_name(invocation.get_string("NAME"));
+  request.set_accepts_data_loss(invocation.has_argument("--accept-data-loss"));
+  ASSIGN_OR_RETURN(const v1::StorageServer server,
+                   invocation.call(client::kDeclareStorageServerLost, request));
+  return Output(server);
+}
+
 Result<Output> rebalance_storage(Invocation& invocation) {
   ASSIGN_OR_RETURN(const v1::RebalancePlan plan, invocation.call(client::kRebalanceStorage));
   return Output(plan);
@@ -142,8 +151,13 @@ CommandGroup make_storage_commands() {
                               client::kDecommissionStorageServer),
           server.make_command("recommission", "Let a decommissioned server receive replicas again",
                               client::kRecommissionStorageServer),
-          server.make_command("declare-lost", "Stop waiting for a server that is down, empty or damaged",
-                              client::kDeclareStorageServerLost),
+          {.verb = "declare-lost",
+           .help = "Rebuild the replicas of a server that is down, empty or damaged",
+           .parameters = {{"NAME", kNameType, "The storage server"},
+                          {"--accept-data-loss", kFlagType,
+                           "Also continue the logs whose last flushed writes may be only on that server"}},
+           .examples = {"storage-0", "storage-0 --accept-data-loss"},
+           .run = declare_server_lost},
           {.verb = "rebalance",
            .help = "Start to move replicas from the fullest servers to the emptiest",
            .examples = {""},

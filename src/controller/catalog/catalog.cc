@@ -33,6 +33,7 @@ Task<Result<>> Catalog::load_cache(MetadataStore& store, std::optional<CachedRec
   }
   cache_.set_contents(std::move(*contents));
   CO_RETURN_IF_ERROR(co_await witness_cache_.load_witnesses(store));
+  CO_RETURN_IF_ERROR(co_await cache_.detect_restore(store));
   record_witness(cache_.get_marker().witness());
   if (cache_.is_consistent()) {
     loaded_position_ = wire::decode_position(cache_.get_marker().head_position());
@@ -46,7 +47,23 @@ const RecordMap& Catalog::get_records() const {
 }
 
 bool Catalog::is_outdated() const {
-  return !is_verified_ && loaded_position_ < wire::decode_position(witness_.position());
+  return !is_verified_ &&
+         (cache_.get_marker().is_restored() || loaded_position_ < wire::decode_position(witness_.position()));
+}
+
+bool Catalog::needs_all_members() const {
+  const stored::CatalogMarker& marker = cache_.get_marker();
+  const wire::Position known_end = wire::decode_position(witness_.position());
+  // A forced recovery that no transaction has followed has an operator's consent.
+  const bool is_recovered = known_end.epoch < wire::get_min_epoch(witness_.layout().membership());
+  return is_known_to_exist() && !is_unproven_end_accepted_ && !is_recovered &&
+         (marker.is_restored() || wire::decode_position(marker.head_position()) < known_end);
+}
+
+void Catalog::accept_unproven_end() {
+  log_warning("continuing the catalog without all members, on the operator's command");
+  is_unproven_end_accepted_ = true;
+  location_changed_.notify_all();
 }
 
 void Catalog::record_witness(const wire::CatalogWitness& witness) {
@@ -87,7 +104,7 @@ void Catalog::update_server(const wire::StorageServer& server) {
 }
 
 void Catalog::add_evidence(const wire::LogLayout& log, wire::QuorumEvidence& evidence) {
-  if (!is_known_to_exist() || (!is_verified_ && get_time() < witness_deadline_)) {
+  if (!is_known_to_exist() || needs_all_members() || (!is_verified_ && get_time() < witness_deadline_)) {
     return;
   }
   holder_->update_layout(log);
@@ -192,10 +209,15 @@ Task<Result<Catalog::OpenOutcome>> Catalog::open_log() {
                          creation_blocker_);
   }
   // If etcd is from a backup, the nodes know a later end.
-  const bool is_end_confirmed = get_time() >= witness_deadline_ && (is_known_to_exist() || !was_log_found_);
-  CO_RETURN_IF_ERROR(co_await log_->open({.max_epoch = Epoch(cache_.get_marker().max_epoch()),
+  const bool is_end_confirmed =
+      get_time() >= witness_deadline_ && (is_known_to_exist() || !was_log_found_) && !needs_all_members();
+  Result<> opening = co_await log_->open({.max_epoch = Epoch(cache_.get_marker().max_epoch()),
                                           .known_end = wire::decode_position(witness_.position()),
-                                          .is_end_confirmed = is_end_confirmed}));
+                                          .is_end_confirmed = is_end_confirmed});
+  if (!opening && needs_all_members()) {
+    opening.error().message.insert(0, "etcd was restored, and does not know the last command; ");
+  }
+  CO_RETURN_IF_ERROR(opening);
   co_return co_await reconcile_cache();
 }
 
@@ -317,7 +339,9 @@ Task<Result<>> Catalog::commit_to_cache(std::vector<Mutation> mutations) {
   *marker.mutable_head_position() = wire::encode_position(holder_->get_position());
   *marker.mutable_witness()->mutable_layout() = holder_->get_layout();
   *marker.mutable_witness()->mutable_position() = marker.head_position();
+  marker.clear_is_restored();
   CO_RETURN_IF_ERROR(co_await cache_.commit(std::move(mutations), marker));
+  is_unproven_end_accepted_ = false;
   record_witness(marker.witness());
   co_return {};
 }

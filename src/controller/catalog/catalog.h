@@ -47,7 +47,7 @@ class Catalog {
   Task<Result<>> confirm_writable();
   // This leader has found that get_records() are those of the log.
   bool is_verified() const { return is_verified_; }
-  // get_records() are known to lack transactions.
+  // get_records() are known to lack transactions, or are from a backup.
   bool is_outdated() const;
   uint64_t get_transaction_number() const { return cache_.get_marker().head().transaction_number(); }
 
@@ -60,6 +60,11 @@ class Catalog {
   // Adds where the log ends. No later transaction commits under a membership that is older than that of
   // `log`.
   void add_evidence(const wire::LogLayout& log, wire::QuorumEvidence& evidence);
+  // etcd has lost transactions, so the known end may precede one that had an effect. The vote of a rebooted
+  // or virtual member then counts only if every member votes.
+  bool needs_all_members() const;
+  // Ends needs_all_members(), on an operator's command.
+  void accept_unproven_end();
   WitnessCache& get_witness_cache() { return witness_cache_; }
   // Unlike the clients of a term, these also send requests while the catalog is read-only.
   rpc::ClientPool& get_clients() { return clients_; }
@@ -95,8 +100,9 @@ class Catalog {
       location_changed_.notify_all();
     });
   }
-  // The servers that an operator has declared lost while no record could store that. It outlasts a term.
-  std::set<ServerId>& get_declared_server_ids() { return declared_server_ids_; }
+  // The servers that an operator has declared lost while no record could store that, each with
+  // accepts_data_loss. It outlasts a term.
+  std::map<ServerId, bool>& get_declarations() { return declarations_; }
 
  private:
   enum class OpenOutcome { kRecordsAreCurrent, kRecordsWereReplaced };
@@ -142,10 +148,11 @@ class Catalog {
   // known to have other records.
   std::optional<wire::Position> loaded_position_;
   std::set<std::string> replaced_keys_;
+  bool is_unproven_end_accepted_ = false;
   bool is_damaged_ = false;
   bool prefers_cache_ = false;
   int recovery_count_ = 0;
-  std::set<ServerId> declared_server_ids_;
+  std::map<ServerId, bool> declarations_;
   // Notified when an attempt to open the log may newly succeed.
   Condition location_changed_;
 };

@@ -35,6 +35,19 @@ Task<Result<CachedRecords>> read_cached_records(MetadataStore& store,
   co_return std::move(contents);
 }
 
+// The finding is stored, because the new Raft log will reach the marker's index.
+Task<Result<>> CatalogCache::detect_restore(MetadataStore& store) {
+  CO_ASSIGN_OR_RETURN(min_raft_index_, co_await store.read_raft_index());
+  stored::CatalogMarker marker = contents_.marker;
+  if (min_raft_index_ >= marker.min_raft_index()) {
+    co_return {};
+  }
+  log_warning("etcd was restored from a backup: raft_index={} min_raft_index={}", min_raft_index_,
+              marker.min_raft_index());
+  marker.set_is_restored(true);
+  co_return co_await commit({}, std::move(marker));
+}
+
 Task<Result<>> CatalogCache::commit(std::vector<Mutation> mutations,
                                     std::optional<stored::CatalogMarker> marker) {
   std::span<Mutation> remaining = mutations;
@@ -47,7 +60,9 @@ Task<Result<>> CatalogCache::commit(std::vector<Mutation> mutations,
       }
     }
     std::vector<Mutation> transaction(remaining.begin(), remaining.begin() + count);
+    ++min_raft_index_;
     if (marker) {
+      marker->set_min_raft_index(min_raft_index_);
       transaction.push_back({kCatalogMarkerKey, marker->SerializeAsString()});
     }
     CO_RETURN_IF_ERROR(co_await election_.commit_as_leader(std::move(transaction)));

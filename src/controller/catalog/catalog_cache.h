@@ -31,6 +31,8 @@ class CatalogCache {
   explicit CatalogCache(LeaderElection& election) : election_(election) {}
 
   void set_contents(CachedRecords contents) { contents_ = std::move(contents); }
+  // Sets the marker's is_restored if etcd was restored since it wrote the marker. Must precede `commit`.
+  Task<Result<>> detect_restore(MetadataStore& store);
 
   const RecordSet& get_records() const { return contents_.records; }
   const stored::CatalogMarker& get_marker() const { return contents_.marker; }
@@ -42,6 +44,7 @@ class CatalogCache {
  private:
   LeaderElection& election_;
   CachedRecords contents_;
+  uint64_t min_raft_index_ = 0;
 };
 
 }  // namespace handoff::controller

@@ -69,7 +69,8 @@ Task<wire::MigrationOutcome> FailureConfirmer::find_outcome(const v1::Migration&
     // A restart or a takeover may have chosen the same host. Its open has raised max_open_epoch.
     const bool is_completed =
         record.max_open_epoch() < migration.unconfirmed_epoch() ||
-        co_await authority_.get_reader().has_committed_resumption(group, MigrationId(migration.id()));
+        (co_await authority_.get_reader().has_committed_resumption(group, MigrationId(migration.id())))
+            .value_or(false);
     co_return is_completed ? wire::MIGRATION_OUTCOME_COMPLETED : wire::MIGRATION_OUTCOME_FAILED;
   }
   const bool is_excluded = record.last_host() != migration.source_host() || !may_have_owner(record) ||

@@ -236,12 +236,12 @@ Task<> MigrationManager::run_migration(ActiveMigration active,
     // The next migration need not wait until the guest has answered on its network.
     release_slots(*group.migration);
   }
-  co_await record_ownership(group, status);
+  co_await record_ownership(group, status, /*is_inherited=*/!start_options);
   while (status.outcome() == wire::MIGRATION_OUTCOME_PENDING) {
     record_progress(group, *group.migration, std::move(status));
     co_await sleep_for(kProgressInterval);
     status = co_await poll_source(group, co_await fetch_progress(group, 0s, kHostCallTimeout));
-    co_await record_ownership(group, status);
+    co_await record_ownership(group, status, /*is_inherited=*/!start_options);
   }
   cancellation.cancel_all();
   co_await add_response_delay(group, status);

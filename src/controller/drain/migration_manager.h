@@ -95,7 +95,7 @@ class MigrationManager {
   Task<bool> has_timed_out_lease_holder(const Group& group);
   Task<> add_response_delay(const Group& group, wire::MigrationStatus& status);
   Task<> record_destination(Group& group, const wire::MigrationStatus& status);
-  Task<> record_ownership(Group& group, wire::MigrationStatus& status);
+  Task<> record_ownership(Group& group, wire::MigrationStatus& status, bool is_inherited);
   void finish_migration(Group& group, wire::MigrationStatus status);
 
   const TermContext& context_;

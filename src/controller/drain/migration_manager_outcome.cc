@@ -128,8 +128,8 @@ Task<> MigrationManager::record_destination(Group& group, const wire::MigrationS
 }
 
 // Also corrects a FAILED outcome: to PENDING while the handoff may continue, or if one of the two hosts turns
-// out to own the group.
-Task<> MigrationManager::record_ownership(Group& group, wire::MigrationStatus& status) {
+// out to own the group or to have owned it.
+Task<> MigrationManager::record_ownership(Group& group, wire::MigrationStatus& status, bool is_inherited) {
   const v1::Migration& migration = *group.migration;
   const bool is_completed = status.outcome() == wire::MIGRATION_OUTCOME_COMPLETED;
   // A restarted source gives this answer to a cancellation even if its earlier process completed the handoff.
@@ -142,8 +142,19 @@ Task<> MigrationManager::record_ownership(Group& group, wire::MigrationStatus& s
     co_await record_destination(group, status);
   } else if (status.outcome() == wire::MIGRATION_OUTCOME_FAILED) {
     const auto [is_in_progress, owner_status, is_unconfirmed] = co_await find_owner(group);
-    if (is_in_progress) {
+    // An earlier leader may have reported a completion that it could not store, and that both hosts have
+    // forgotten.
+    Result<bool> has_resumed = false;
+    if (is_inherited && !is_in_progress && !owner_status) {
+      has_resumed =
+          co_await authority_.get_reader().has_committed_resumption(group, MigrationId(migration.id()));
+    }
+    if (is_in_progress || (!has_resumed && is_transient(has_resumed.error()))) {
       status.set_outcome(wire::MIGRATION_OUTCOME_PENDING);
+    } else if (has_resumed.value_or(false)) {
+      status.set_outcome(wire::MIGRATION_OUTCOME_COMPLETED);
+      status.clear_reason();
+      co_await record_destination(group, status);
     } else if (is_unconfirmed) {
       // It is stored with the outcome.
       inventory_.edit_without_saving(migration).set_unconfirmed_epoch(group.record.epoch());

@@ -177,6 +177,18 @@ class EtcdStore : public MetadataStore {
     co_return members;
   }
 
+  // A member reports its own index, which is current only after a linearizable read.
+  Task<Result<uint64_t>> read_raft_index() override {
+    etcd::RangeRequest probe;
+    probe.set_key("/handoff/absent");
+    CO_RETURN_IF_ERROR(co_await call_any(&etcd::KV::Stub::AsyncRange, probe));
+    const etcd::Empty request;
+    CO_ASSIGN_OR_RETURN(const auto status,
+                        co_await call_endpoint(endpoints_[endpoint_index_],
+                                               &etcd::Maintenance::Stub::AsyncStatus, request, kCallTimeout));
+    co_return status.raft_index();
+  }
+
  private:
   template <typename Stub, typename Request, typename Response>
   Task<Result<Response>> call_endpoint(EtcdEndpoint& endpoint, StubMethod<Stub, Request, Response> method,

@@ -75,7 +75,7 @@ Task<Result<wire::StorageReportResponse>> handle_storage_report(LeadershipTerm& 
     response.clear_releasable_server_ids();
     response.clear_releasable_directories();
     // A recovery of the catalog may need that shard as a new member.
-    if (!term.catalog.get_declared_server_ids().contains(server_id)) {
+    if (!term.catalog.get_declarations().contains(server_id)) {
       response.clear_resettable_shard_indexes();
     }
     if (adopts_cluster_id && inventory.has_unsynced_cluster_id) {

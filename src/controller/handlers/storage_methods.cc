@@ -54,12 +54,25 @@ Result<v1::StorageServer> set_decommissioning(LeadershipTerm& term, const v1::Na
   return describe_server(*server);
 }
 
-Result<v1::StorageServer> declare_server_lost(LeadershipTerm& term, const v1::NameRequest& request) {
+Result<v1::StorageServer> declare_server_lost(LeadershipTerm& term, const v1::DeclareLostRequest& request) {
   ASSIGN_OR_RETURN(StorageServer* const server, term.inventory.find_server(request.name()));
-  const bool has_lost_replicas = term.automatic_recovery.declare_replicas_lost(*server);
+  bool has_lost_replicas =
+      term.automatic_recovery.declare_replicas_lost(*server, request.accepts_data_loss());
+  const bool is_catalog_waiting =
+      !term.inventory.check_writable() && term.catalog.needs_all_members() &&
+      std::ranges::count(wire::list_servers(term.catalog.get_witness().layout().membership()), request.name(),
+                         &wire::StorageServer::name) > 0;
+  if (is_catalog_waiting && request.accepts_data_loss()) {
+    term.catalog.accept_unproven_end();
+    has_lost_replicas = true;
+  }
   if (!server->is_up() || !server->record.status().offline_shards().empty()) {
-    term.inventory.edit_record(*server)->set_is_declared_lost(true);
-    term.catalog.get_declared_server_ids().insert(server->get_id());
+    {
+      const auto record = term.inventory.edit_record(*server);
+      record->set_is_declared_lost(true);
+      record->set_is_loss_accepted(request.accepts_data_loss());
+    }
+    term.catalog.get_declarations()[server->get_id()] = request.accepts_data_loss();
     term.storage_registry.update_state(*server);
   } else if (!has_lost_replicas) {
     return make_error(
@@ -68,7 +81,11 @@ Result<v1::StorageServer> declare_server_lost(LeadershipTerm& term, const v1::Na
         "waits for it",
         request.name());
   }
-  return describe_server(*server);
+  v1::StorageServer description = describe_server(*server);
+  description.set_warning(is_catalog_waiting && !request.accepts_data_loss()
+                              ? term.inventory.check_writable().error().message
+                              : term.automatic_recovery.describe_waits(request.name()));
+  return description;
 }
 
 Result<wire::Empty> delete_server(LeadershipTerm& term, const v1::NameRequest& request) {

@@ -28,6 +28,8 @@ class LeaderElection {
   // is a catalog, it does not campaign while a controller of version 0.2 is registered.
   Task<Result<>> acquire_leadership(bool replaces_own_name);
   Task<Error> wait_until_lost() const { return loss_.wait(); }
+  // Ends the leadership as a loss does. release_lease must follow.
+  void resign(Error cause) { loss_.set_value(std::move(cause)); }
   bool is_lost() const { return loss_.is_ready() || !lease_; }
   // Whether etcd cannot have expired the lease yet. A loss is learned only later, and without one the lease
   // can become valid again.

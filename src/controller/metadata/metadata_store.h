@@ -99,6 +99,8 @@ class MetadataStore {
   virtual Task<Result<std::optional<std::string>>> commit(Transaction transaction) = 0;
 
   virtual Task<Result<std::vector<StoreMember>>> list_members() = 0;
+  // Returns the index of the last committed entry. Each commit adds one, and only a restore lowers it.
+  virtual Task<Result<uint64_t>> read_raft_index() = 0;
 };
 
 // Returns the first key after all that start with `prefix`.

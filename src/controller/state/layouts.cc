@@ -122,7 +122,7 @@ wire::LogLayout build_log_layout(const Inventory& inventory, LogId log_id) {
     *layout.mutable_known_end() = wire::encode_position(*end);
   }
   for (const wire::StorageServer& member : wire::list_servers(membership)) {
-    if (is_declared_lost(inventory.servers.at(ServerId(member.server_id())), log)) {
+    if (is_loss_accepted(inventory.servers.at(ServerId(member.server_id())), log)) {
       layout.add_declared_lost_server_ids(member.server_id());
     }
   }
@@ -207,6 +207,11 @@ bool is_declared_lost(const StorageServer& member, const stored::Log& log) {
   return member.record.is_declared_lost() || log.lost_member_id() == member.get_id();
 }
 
+bool is_loss_accepted(const StorageServer& member, const stored::Log& log) {
+  return (member.record.is_declared_lost() && member.record.is_loss_accepted()) ||
+         (log.lost_member_id() == member.get_id() && log.is_loss_accepted());
+}
+
 std::set<ServerId> list_offline_ids(const Inventory& inventory, const wire::LogLayout& log) {
   std::set<ServerId> server_ids;
   for (const wire::StorageServer& member : wire::list_servers(log.membership())) {
@@ -254,7 +259,7 @@ uint64_t compute_layout_digest(const Inventory& inventory, const stored::Group& 
     for (const ServerId server_id : log.indexed_server_ids) {
       const StorageServer& server = inventory.servers.at(server_id);
       version.address_version_sum += server.get_descriptor().address_version();
-      version.declared_lost_id_sum += is_declared_lost(server, log.record) ? uint64_t{server_id} : 0;
+      version.declared_lost_id_sum += is_loss_accepted(server, log.record) ? uint64_t{server_id} : 0;
     }
     digest += wire::hash_log_layout(version);
   };

@@ -32,6 +32,8 @@ std::vector<LogId> list_data_log_ids(const Inventory& inventory, const stored::G
 std::optional<wire::Position> find_known_end(const Inventory& inventory, const stored::Log& log);
 // Whether an operator has declared the server lost, or its replica of `log`.
 bool is_declared_lost(const StorageServer& member, const stored::Log& log);
+// Only then does the log continue without the member although the others may lack its last writes.
+bool is_loss_accepted(const StorageServer& member, const stored::Log& log);
 // Returns the servers of `log` that do not report its shard as online.
 std::set<ServerId> list_offline_ids(const Inventory& inventory, const wire::LogLayout& log);
 // Keeps known_end only as a lower bound.

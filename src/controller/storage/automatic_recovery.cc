@@ -1,5 +1,8 @@
 #include "controller/storage/automatic_recovery.h"
 
+#include <fmt/ranges.h>
+
+#include "controller/state/layer_chain.h"
 #include "controller/state/layouts.h"
 #include "controller/storage/log_recovery.h"
 #include "controller/storage/quorum_evidence.h"
@@ -13,6 +16,32 @@ constexpr Duration kMaxProbeInterval = 3s;
 // By then a running owner has confirmed a rebooted member, and the hosts' witnesses have reached it.
 constexpr Duration kEvidenceDelay = wire::kWitnessSaveInterval + 2 * wire::kReportInterval;
 constexpr Duration kRecoveryWarningDuration = 1h;
+constexpr size_t kMaxListedSubjectCount = 10;
+
+// An image that waits has no write that a client saw acknowledged, or else its recovery is blocked.
+bool may_recover_without(const StorageServer& absent, const stored::Log& log) {
+  return log.has_image() ? is_declared_lost(absent, log) : is_loss_accepted(absent, log);
+}
+
+std::string describe_subject(const Inventory& inventory, const stored::Log& log) {
+  if (const Disk* const disk = find_owning_disk(inventory, log)) {
+    return "disk " + disk->record.name();
+  }
+  if (const auto group = inventory.find_group(GroupId(log.group_id()))) {
+    return fmt::format("{} {}", (*group)->get_kind(), (*group)->get_name());
+  }
+  if (log.has_layer_id()) {
+    return describe_reader(inventory, LayerId(log.layer_id()));
+  }
+  return log.has_image() ? "image " + log.image() : "disk " + log.disk();
+}
+
+std::string format_subjects(const std::set<std::string>& subjects) {
+  const size_t listed_count = std::min(subjects.size(), kMaxListedSubjectCount);
+  return fmt::format(
+      "{}{}", fmt::join(subjects.begin(), std::next(subjects.begin(), listed_count), ", "),
+      listed_count < subjects.size() ? fmt::format(" and {} more", subjects.size() - listed_count) : "");
+}
 
 }  // namespace
 
@@ -35,7 +64,7 @@ Task<bool> AutomaticRecovery::check_wait(LogId log_id) {
 }
 
 // The server's own declaration ends when it reports no offline shard, which its reset causes at once.
-bool AutomaticRecovery::declare_replicas_lost(const StorageServer& server) {
+bool AutomaticRecovery::declare_replicas_lost(const StorageServer& server, bool accepts_data_loss) {
   bool has_declared = false;
   // An edit of a log reinserts its ID into server.log_ids.
   for (const LogId log_id : std::set(server.log_ids)) {
@@ -43,13 +72,17 @@ bool AutomaticRecovery::declare_replicas_lost(const StorageServer& server) {
     if (server.state != v1::NODE_STATE_DOWN &&
         (!is_shard_online(server, log_id) ||
          (wait != waits_.end() && wait->second.absent_server_id == server.get_id()))) {
-      inventory_.edit_record(inventory_.logs.at(log_id))->set_lost_member_id(server.get_id());
+      const auto record = inventory_.edit_record(inventory_.logs.at(log_id));
+      record->set_lost_member_id(server.get_id());
+      record->set_is_loss_accepted(accepts_data_loss);
       has_declared = true;
     }
   }
   for (auto& [server_id, other] : inventory_.servers) {
     if (other.get_name() == server.get_name() && other.record.is_superseded() && !other.log_ids.empty()) {
-      inventory_.edit_record(other)->set_is_declared_lost(true);
+      const auto record = inventory_.edit_record(other);
+      record->set_is_declared_lost(true);
+      record->set_is_loss_accepted(accepts_data_loss);
       has_declared = true;
     }
   }
@@ -57,8 +90,29 @@ bool AutomaticRecovery::declare_replicas_lost(const StorageServer& server) {
   return has_declared;
 }
 
+std::string AutomaticRecovery::describe_waits(const std::string& server_name) const {
+  uint64_t log_count = 0;
+  std::set<std::string> subjects;
+  for (const auto& [log_id, wait] : waits_) {
+    const auto log = logs_.find_live_log(log_id);
+    const StorageServer& absent = inventory_.servers.at(wait.absent_server_id);
+    if (log && absent.get_name() == server_name && !may_recover_without(absent, (*log)->record)) {
+      ++log_count;
+      subjects.insert(describe_subject(inventory_, (*log)->record));
+    }
+  }
+  if (log_count == 0) {
+    return "";
+  }
+  return fmt::format(
+      "{0} logs wait for their replicas on {1}, which may have the only copy of flushed writes, because "
+      "another member has rebooted or is virtual: {2}; if that data will not return, run 'handoff storage "
+      "declare-lost {1} --accept-data-loss'",
+      log_count, server_name, format_subjects(subjects));
+}
+
 std::vector<std::string> AutomaticRecovery::list_warnings() const {
-  std::map<ServerId, uint64_t> counts_by_server_id;
+  std::set<std::string> absent_names;
   uint64_t blocked_count = 0;
   std::string_view first_blocking_reason;
   for (const auto& [log_id, wait] : waits_) {
@@ -66,19 +120,17 @@ std::vector<std::string> AutomaticRecovery::list_warnings() const {
     if (!log || get_time() < wait.start_time + kEvidenceDelay) {
       continue;
     }
-    if (!is_declared_lost(inventory_.servers.at(wait.absent_server_id), (*log)->record)) {
-      ++counts_by_server_id[wait.absent_server_id];
+    const StorageServer& absent = inventory_.servers.at(wait.absent_server_id);
+    if (!may_recover_without(absent, (*log)->record)) {
+      absent_names.insert(absent.get_name());
     } else if (!wait.blocking_reason.empty() && blocked_count++ == 0) {
       first_blocking_reason = wait.blocking_reason;
     }
   }
   std::vector<std::string> warnings;
-  warnings.reserve(counts_by_server_id.size());
-  for (const auto& [server_id, log_count] : counts_by_server_id) {
-    warnings.push_back(fmt::format(
-        "{0} logs wait for their replicas on {1}, because another member has rebooted or is virtual; if that "
-        "data will not return, run 'handoff storage declare-lost {1}'",
-        log_count, inventory_.servers.at(server_id).get_name()));
+  warnings.reserve(absent_names.size());
+  for (const std::string& name : absent_names) {
+    warnings.push_back(describe_waits(name));
   }
   if (blocked_count > 0) {
     warnings.push_back(
@@ -87,8 +139,9 @@ std::vector<std::string> AutomaticRecovery::list_warnings() const {
   }
   for (const auto& [server_id, recoveries] : recoveries_) {
     if (get_time() < recoveries.end_time + kRecoveryWarningDuration) {
-      warnings.push_back(fmt::format("{} logs were recovered without {}; no loss was detected",
-                                     recoveries.log_count, inventory_.servers.at(server_id).get_name()));
+      warnings.push_back(fmt::format(
+          "{} logs were recovered without {}, and lack any writes that only it had: {}", recoveries.log_count,
+          inventory_.servers.at(server_id).get_name(), format_subjects(recoveries.subjects)));
     }
   }
   return warnings;
@@ -145,7 +198,7 @@ Task<Result<>> AutomaticRecovery::end_wait(LogId log_id) {
   const Wait wait = waits_.at(log_id);
   const StorageServer& absent = inventory_.servers.at(wait.absent_server_id);
   CO_ASSIGN_OR_RETURN(const Log* const log, logs_.find_live_log(log_id));
-  if (!is_declared_lost(absent, log->record) || get_time() < wait.start_time + kEvidenceDelay) {
+  if (!may_recover_without(absent, log->record) || get_time() < wait.start_time + kEvidenceDelay) {
     co_return make_error(ErrorCode::kUnavailable, "the log waits for its replica on {}", absent.get_name());
   }
   LogRecovery recovery(context_, logs_, repair_, images_, log_id, RecoveryTrigger::kDeclaredLoss);
@@ -160,9 +213,11 @@ Task<Result<>> AutomaticRecovery::end_wait(LogId log_id) {
   if (report.state() == v1::RECOVERY_STATE_RECOVERED) {
     waits_.erase(log_id);
     // The log of an interrupted import is deleted instead.
-    if (logs_.find_live_log(log_id)) {
+    if (const auto recovered = logs_.find_live_log(log_id)) {
       Recoveries& recoveries = recoveries_[absent.get_id()];
-      recoveries = {recoveries.log_count + 1, get_time()};
+      ++recoveries.log_count;
+      recoveries.subjects.insert(describe_subject(inventory_, (*recovered)->record));
+      recoveries.end_time = get_time();
     }
     co_return {};
   }

@@ -6,7 +6,8 @@
 namespace handoff::controller {
 
 // Tracks the logs that have two voting members, but wait for the third because one of the two is unconfirmed.
-// Once an operator has declared the third lost, it recovers those for which no loss is detected.
+// The third may have the only copy of a write. Once an operator has accepted that loss, it recovers those for
+// which nothing shows one.
 class AutomaticRecovery {
  public:
   AutomaticRecovery(const TermContext& context, LogManager& logs, StorageRepair& repair,
@@ -14,11 +15,13 @@ class AutomaticRecovery {
 
   // Declares the replicas of `server` lost that do not vote although it reports, and the servers that it has
   // replaced. Returns whether there was one.
-  bool declare_replicas_lost(const StorageServer& server);
+  bool declare_replicas_lost(const StorageServer& server, bool accepts_data_loss);
   // Probes the log, and returns whether it waits for an absent member. It then tracks that wait to its end.
   Task<bool> check_wait(LogId log_id);
   // For `cluster status`: the command that ends each wait, and the recent recoveries.
   std::vector<std::string> list_warnings() const;
+  // Names the logs that wait for a server of this name until an operator accepts the loss, or is empty.
+  std::string describe_waits(const std::string& server_name) const;
 
  private:
   struct Wait {
@@ -31,6 +34,7 @@ class AutomaticRecovery {
   };
   struct Recoveries {
     uint64_t log_count = 0;
+    std::set<std::string> subjects;
     TimePoint end_time;
   };
 

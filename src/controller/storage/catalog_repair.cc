@@ -27,15 +27,21 @@ void CatalogRepair::update_inventory() {
   } else if (log->second.record.membership_number() < layout.membership().number()) {
     logs_.adopt_membership(log->second, layout.membership());
   }
-  std::erase_if(catalog_.get_declared_server_ids(), [&](ServerId server_id) {
+  std::erase_if(catalog_.get_declarations(), [&](const std::pair<const ServerId, bool>& declaration) {
+    const auto [server_id, accepts_data_loss] = declaration;
     const auto entry = inventory.servers.find(server_id);
     if (entry == inventory.servers.end()) {
       return catalog_.is_verified();
     }
     StorageServer& server = entry->second;
     const bool has_returned = server.is_up() && server.record.status().offline_shards().empty();
-    if (!has_returned && !server.record.is_declared_lost()) {
-      inventory.edit_record(server)->set_is_declared_lost(true);
+    if (!has_returned &&
+        (!server.record.is_declared_lost() || server.record.is_loss_accepted() != accepts_data_loss)) {
+      {
+        const auto record = inventory.edit_record(server);
+        record->set_is_declared_lost(true);
+        record->set_is_loss_accepted(accepts_data_loss);
+      }
       registry_.update_state(server);
     }
     return has_returned || inventory.check_writable().has_value();

@@ -82,7 +82,11 @@ Task<bool> LogRecovery::plan_recovery(RecoveryCondition condition) {
     block_recovery(survey.error());
     co_return true;
   }
-  if (!survey || !(condition == RecoveryCondition::kAlways || needs_recovery(*survey))) {
+  if (!survey) {
+    co_return false;
+  }
+  if (condition != RecoveryCondition::kAlways && !needs_recovery(*survey) &&
+      !co_await repair::has_only_partial_sources(context_.clients, layout_, *survey)) {
     co_return false;
   }
   co_await add_learners(*survey);
@@ -91,7 +95,7 @@ Task<bool> LogRecovery::plan_recovery(RecoveryCondition condition) {
   if (!log) {
     co_return false;
   }
-  Result<> absent = inspection ? check_absent_members(*survey) : inspection;
+  Result<> absent = inspection ? check_absent_members(**log, *survey) : inspection;
   report_.set_log_id(log_id_);
   const repair::ReplicaReply* source = survey->find_source();
   if (source != nullptr) {
@@ -112,7 +116,6 @@ Task<bool> LogRecovery::plan_recovery(RecoveryCondition condition) {
         absent_ids_.emplace_back(reply.server.server_id());
       }
     }
-    report_.set_loss_description("no loss was detected");
   }
   if (result && interrupted_image_.empty()) {
     result = select_members(**log, *survey);
@@ -248,11 +251,10 @@ Task<> LogRecovery::run_recovery() {
 }
 
 // A timeout is not enough: the recovery deletes the replica of a server that returns.
-Result<> LogRecovery::check_absent_members(const repair::Survey& survey) const {
+Result<> LogRecovery::check_absent_members(const Log& log, const repair::Survey& survey) const {
   for (const repair::ReplicaReply& reply : survey.replies) {
     const StorageServer& server = context_.inventory.servers.at(ServerId(reply.server.server_id()));
-    if (!reply.response && !server.is_retired() &&
-        !contains_value(layout_.declared_lost_server_ids(), server.get_id())) {
+    if (!reply.response && !server.is_retired() && !is_declared_lost(server, log.record)) {
       return make_error(
           ErrorCode::kFailedPrecondition,
           "{0} does not answer and may have more; start it, or run 'handoff storage declare-lost {0}'",

@@ -46,7 +46,7 @@ class LogRecovery {
   // Adds the learners that have data and can replace an absent member, or all of them if no member has a
   // replica, and any other nonmember, such as a former member, that is ahead of those and of the members.
   Task<> add_learners(repair::Survey& survey) const;
-  Result<> check_absent_members(const repair::Survey& survey) const;
+  Result<> check_absent_members(const Log& log, const repair::Survey& survey) const;
   Result<> check_no_loss_is_detected(const Log& log, const repair::Survey& survey) const;
   Result<> select_members(const Log& log, const repair::Survey& survey);
   Result<> assess_layer_loss(const Log& log, const repair::ReplicaReply* source);

@@ -78,16 +78,27 @@ Task<bool> OwnershipReader::has_later_record(const Group& group, Epoch epoch) {
       wire::has_quorum(build_log_layout(inventory_, log_id).membership(), is_later);
 }
 
-Task<bool> OwnershipReader::has_committed_resumption(const Group& group, MigrationId migration_id) {
-  const auto replies = co_await logs_.probe_log(LogId(group.record.ownership_log_id()));
-  co_return replies&& std::ranges::any_of(*replies, [&](const repair::ReplicaReply& reply) {
+Task<Result<bool>> OwnershipReader::has_committed_resumption(const Group& group, MigrationId migration_id) {
+  const LogId log_id{group.record.ownership_log_id()};
+  CO_ASSIGN_OR_RETURN(const auto replies, co_await logs_.probe_log(log_id));
+  CO_RETURN_IF_ERROR(logs_.find_live_log(log_id));
+  std::set<uint64_t> holder_ids;
+  for (const repair::ReplicaReply& reply : replies) {
     const wire::ReplicaState& state = reply.response->state();
-    wire::OwnershipRecord record;
-    return state.committed().sequence() >= state.last().sequence() &&
-           record.ParseFromString(state.metadata()) && record.migration_id() == migration_id &&
-           record.state() != wire::OWNERSHIP_STATE_PREPARED &&
-           record.state() != wire::OWNERSHIP_STATE_SURRENDERED;
-  });
+    if (wire::OwnershipRecord record; record.ParseFromString(state.metadata()) &&
+                                      record.migration_id() == migration_id &&
+                                      record.state() != wire::OWNERSHIP_STATE_PREPARED &&
+                                      record.state() != wire::OWNERSHIP_STATE_SURRENDERED) {
+      if (state.committed().sequence() >= state.last().sequence()) {
+        co_return true;
+      }
+      holder_ids.insert(reply.server.server_id());
+    }
+  }
+  // A power loss can precede the news of the commit.
+  co_return wire::has_quorum(
+      build_log_layout(inventory_, log_id).membership(),
+      [&](const wire::StorageServer& server) { return holder_ids.contains(server.server_id()); });
 }
 
 }  // namespace handoff::controller

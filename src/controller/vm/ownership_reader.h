@@ -29,7 +29,7 @@ class OwnershipReader {
   // Whether a quorum of the ownership log has a record above `epoch`.
   Task<bool> has_later_record(const Group& group, Epoch epoch);
   // Whether storage shows that the destination of that migration has become the owner.
-  Task<bool> has_committed_resumption(const Group& group, MigrationId migration_id);
+  Task<Result<bool>> has_committed_resumption(const Group& group, MigrationId migration_id);
 
   // Raises the entries of `positions`, whose key is the log ID, to the ends of the group's data logs that
   // have a quorum. Returns whether an existing entry has risen.

@@ -18,5 +18,7 @@ inline constexpr rpc::Method<HostStatus, HostReportResponse> kReportHostDifferen
 inline constexpr rpc::Method<Empty, ListControllersResponse> kListControllers{
     403, "ListControllers", {Role::kHost, Role::kStorage}};
 inline constexpr rpc::Method<Empty, GetClusterIdResponse> kGetClusterId{410, "GetClusterId", {Role::kHost}};
+// From a read-only leader to a standby, which fails unless it reaches a quorum of that log.
+inline constexpr rpc::Method<LogLayout, Empty> kProbeCatalog{411, "ProbeCatalog", {Role::kController}};
 
 }  // namespace handoff::wire

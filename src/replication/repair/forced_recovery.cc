@@ -32,6 +32,13 @@ Task<Result<wire::ResolvePartialCopyResponse>> resolve_partial_copy(
   }
 }
 
+Task<Result<bool>> is_mixed(const ReplicaCaller& caller, const ReplicaReply& replica) {
+  CO_ASSIGN_OR_RETURN(const auto inspection,
+                      co_await resolve_partial_copy(caller, replica.server, wire::PARTIAL_COPY_ACTION_INSPECT,
+                                                    replica.get_last_position().sequence));
+  co_return inspection.is_partly_copied() || inspection.has_newer_version();
+}
+
 // Makes `source` copy the sectors that it has lost from `replica`. Returns the versions that it has skipped.
 Task<Result<std::vector<wire::VersionedRange>>> recover_sectors_from_replica(const ReplicaCaller& caller,
                                                                              const ReplicaReply& source,
@@ -177,14 +184,31 @@ Task<Result<>> find_mixed_replicas(rpc::ClientPool& pool, LogId log_id, Survey& 
     if (!reply.has_replica()) {
       continue;
     }
-    CO_ASSIGN_OR_RETURN(const auto inspection,
-                        co_await resolve_partial_copy(caller, reply.server, wire::PARTIAL_COPY_ACTION_INSPECT,
-                                                      reply.get_last_position().sequence));
-    if (inspection.is_partly_copied() || inspection.has_newer_version()) {
+    CO_ASSIGN_OR_RETURN(const bool has_mixture, co_await is_mixed(caller, reply));
+    if (has_mixture) {
       survey.mixed_server_ids.insert(ServerId(reply.server.server_id()));
     }
   }
   co_return {};
+}
+
+Task<bool> has_only_partial_sources(rpc::ClientPool& pool, wire::LogLayout log, const Survey& survey) {
+  const ReplicaReply* const source = survey.find_source();
+  if (source == nullptr) {
+    co_return false;
+  }
+  const ReplicaCaller caller(pool, log);
+  for (const ReplicaReply& reply : survey.replies) {
+    if (reply.has_replica() && reply.get_last_position() == source->get_last_position()) {
+      if (!(co_await is_mixed(caller, reply)).value_or(false)) {
+        co_return false;
+      }
+    }
+  }
+  // The newer sectors may be from records that have followed the survey.
+  const Result<Survey> later = co_await survey_replicas(pool, log);
+  const ReplicaReply* const later_source = later ? later->find_source() : nullptr;
+  co_return later_source != nullptr && later_source->get_last_position() == source->get_last_position();
 }
 
 Task<bool> has_copied_data(rpc::ClientPool& pool, LogId log_id, const ReplicaReply& learner) {

@@ -22,7 +22,7 @@ struct Survey {
   // member.
   bool has_quorum(const wire::Membership& membership) const;
   // Two virtual votes count unless they lack known_end, because `declare-lost` ends their wait without a
-  // loss.
+  // recovery.
   bool has_trusted_quorum(const wire::Membership& membership) const;
   // Returns the most advanced replica, or null if no member has one. Of equal ones it prefers a member to a
   // learner, and then one that is not mixed.
@@ -36,6 +36,10 @@ Task<Result<Survey>> survey_replicas(rpc::ClientPool& pool, wire::LogLayout log,
 
 // Sets survey.mixed_server_ids. Changes no replica.
 Task<Result<>> find_mixed_replicas(rpc::ClientPool& pool, LogId log_id, Survey& survey);
+
+// Whether every most advanced member is partly copied from records that no member has. None then accepts a
+// new epoch, although `survey` may have a quorum.
+Task<bool> has_only_partial_sources(rpc::ClientPool& pool, wire::LogLayout log, const Survey& survey);
 
 // A replacement that fails for lack of a quorum removes its learner unless this is true.
 Task<bool> has_copied_data(rpc::ClientPool& pool, LogId log_id, const ReplicaReply& learner);

@@ -61,6 +61,11 @@ def test_a_power_loss_may_destroy_a_catalog_server(make_cluster, scratch_directo
     cut_power(cluster, *(set(cluster.get_nodes()) - {dead_name, "etcd-0"}))
     history.replace_etcd_data(etcd_state)
     cluster.start()
+    declaration = ("storage", "declare-lost", dead_name, "--accept-data-loss")
+    if etcd_state != "intact":
+        wait_until(lambda: "etcd was restored" in show_catalog(cluster)["reason"], "the catalog waits")
+        cluster.wait_for_success(*declaration)
+        wait_until(lambda: not show_catalog(cluster)["is_read_only"], "the catalog is writable")
 
     assert history.list_records() == history.records
     history.assert_volumes_are_intact()
@@ -68,7 +73,7 @@ def test_a_power_loss_may_destroy_a_catalog_server(make_cluster, scratch_directo
     cluster.wait_for_requests("stopped")
     cluster.run_json("vm", "stop", "stopped")
 
-    cluster.wait_for_success("storage", "declare-lost", dead_name)
+    cluster.wait_for_success(*declaration)
     for name in RUNNING_VMS:
         wait_until(lambda: cluster.run_json("vm", "show", name)["state"] == "running", f"VM {name} runs")
     history.assert_nothing_is_undone(allows_reboots=True)

@@ -61,5 +61,5 @@ def test_a_takeover_on_two_virtual_servers_waits_until_the_third_is_declared_los
 
     wait_until(lambda: cluster.run_json("storage", "show", "storage-2")["state"] == "down",
                "storage-2 is down")
-    cluster.run_json("storage", "declare-lost", "storage-2")
+    cluster.run_json("storage", "declare-lost", "storage-2", "--accept-data-loss")
     assert connect_to_export(cluster.wait_for_success(*takeover)).pread(len(data), 0) == data

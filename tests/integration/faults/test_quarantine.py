@@ -114,8 +114,7 @@ def test_a_rebooted_server_waits_for_the_absent_one_until_that_is_declared_lost(
     wait_until(lambda: "storage-0: unconfirmed" in cluster.expect_error(*TAKEOVER), "the takeover waits")
     assert "has reported" in cluster.expect_error("storage", "declare-lost", "storage-2")
     assert "storage-0: unconfirmed" in cluster.expect_error(*TAKEOVER)
-    # The controller then recovers the logs without --accept-data-loss.
-    cluster.wait_for_success("storage", "declare-lost", "storage-1")
+    cluster.wait_for_success("storage", "declare-lost", "storage-1", "--accept-data-loss")
     assert read_after_takeover(cluster) == expected
     assert cluster.signal_nodes(signal.SIGCONT, "storage-1") == {pid}
     cluster.wait_until_replicas_match()

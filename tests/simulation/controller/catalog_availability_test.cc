@@ -62,12 +62,16 @@ TEST_P(CatalogAvailabilityTest, OneDeadServerDoesNotStopTheSiteAfterAPowerLoss) 
   EXPECT_FALSE(get_host("host-0").is_cordoned());
 }
 
-TEST_P(CatalogAvailabilityTest, WitnessesGiveTheEndToAnEmptyEtcd) {
+TEST_P(CatalogAvailabilityTest, WitnessesLocateTheCatalogForAnEmptyEtcdButDoNotProveItsEnd) {
   call("CordonHost", "name: 'host-0'");
   simulation.run_for(2s);
   cut_site_power();
   controllers.get_store().restore_backup({});
   start_site_without(2);
+  simulation.run_for(1min);
+  EXPECT_THAT(get_catalog().reason(), HasSubstr("declare-lost --accept-data-loss"));
+
+  call("DeclareStorageServerLost", "name: 'storage-2' accepts_data_loss: true");
   ASSERT_TRUE(wait_until_writable());
   EXPECT_TRUE(get_host("host-0").is_cordoned());
 }
@@ -89,6 +93,9 @@ TEST_P(CatalogAvailabilityTest, WitnessOnAHostRevealsARollbackBesideARestore) {
   EXPECT_TRUE(is_refused("GetHost", "name: 'host-0'", ErrorCode::kFailedPrecondition, "read-only"));
 
   storage.restart_server(2);
+  simulation.run_for(10s);
+  // The rolled-back member is quarantined, so it does not vote.
+  call("DeclareStorageServerLost", "name: 'storage-1' accepts_data_loss: true");
   ASSERT_TRUE(wait_until_writable());
   EXPECT_TRUE(get_host("host-0").is_cordoned());
   EXPECT_EQ(get_catalog().unconfirmed_count(), 0);

@@ -114,7 +114,7 @@ TEST_F(LostDataServerTest, RecoveryIsRepeatedAfterASurvivorHasRestartedDuringThe
   };
   const uint64_t initial_byte_count = count_written_bytes();
   // The controller then recovers the logs by itself.
-  call_for_server("DeclareStorageServerLost", servers[2]);
+  accept_loss_of_server(servers[2]);
   ASSERT_TRUE(
       simulation.run_until([&] { return count_written_bytes() > initial_byte_count + 4 * kMiB; }, 1min));
   storage.restart_server(other_index);
@@ -355,7 +355,7 @@ class DamagedMemberTest : public LostMemberTest {
     ASSERT_FALSE(take_over_after_restart());
     // A dropped batch is no longer visible to this start.
     ASSERT_FALSE(take_over_after_restart());
-    call_for_server("DeclareStorageServerLost", members[1]);
+    accept_loss_of_server(members[1]);
     simulation.run_for(20s);
   }
   // Expects that the takeover waits for a recovery, also after the shard has started with an empty engine.
@@ -385,7 +385,7 @@ TEST_F(DamagedMemberTest, CorruptLastBatchIsNotReadAsOlderData) {
   expect_takeover_after_recovery();
 }
 
-// The declaration states that the server has no write which an undetected rollback has erased elsewhere.
+// The declaration gives up the writes that an undetected rollback has erased elsewhere.
 TEST_F(DamagedMemberTest, UnwitnessedRollbackIsNotReadAsOlderDataUntilTheThirdServerIsDeclaredLost) {
   cut_power_after_write();
   roll_back_first_member();

@@ -189,7 +189,7 @@ TEST_F(VirtualPoolTest, TakeoverOnTwoServersWaitsForTheDeclarationThatItsErrorNa
   ASSERT_FALSE(refused);
   EXPECT_THAT(refused.error().message, HasSubstr("handoff storage declare-lost"));
 
-  call("DeclareStorageServerLost", "name: 'storage-2'");
+  call("DeclareStorageServerLost", "name: 'storage-2' accepts_data_loss: true");
   ASSERT_TRUE(wait_for_takeover(1min));
   expect_last_block();
 }
@@ -305,7 +305,7 @@ TEST_F(VirtualPoolTest, QuarantinedReplicaOfACrashedOwnersLogWaitsForTheDeclarat
   EXPECT_THAT(call<v1::ClusterStatus>("GetClusterStatus").warnings(),
               testing::Contains(HasSubstr("handoff storage declare-lost storage-0")));
 
-  call("DeclareStorageServerLost", "name: 'storage-0'");
+  call("DeclareStorageServerLost", "name: 'storage-0' accepts_data_loss: true");
   ASSERT_TRUE(wait_for_takeover(1min));
   expect_intact_disk();
 }
@@ -319,7 +319,7 @@ TEST_F(VirtualPoolTest, StatusNamesTheDeclarationForACrashedOwnersLogOnAnEmptied
   const auto has_warning = testing::Contains(HasSubstr("handoff storage declare-lost storage-2"));
   EXPECT_THAT(call<v1::ClusterStatus>("GetClusterStatus").warnings(), has_warning);
 
-  call("DeclareStorageServerLost", "name: 'storage-2'");
+  call("DeclareStorageServerLost", "name: 'storage-2' accepts_data_loss: true");
   ASSERT_TRUE(wait_for_takeover(1min));
   expect_intact_disk();
   EXPECT_THAT(call<v1::ClusterStatus>("GetClusterStatus").warnings(), testing::Not(has_warning));
@@ -347,7 +347,7 @@ TEST_P(FencedOwnerTest, StatusNamesTheDeclarationThatEndsItsWaitAfterAFailedTake
   ASSERT_THAT(call<v1::ClusterStatus>("GetClusterStatus").warnings(),
               testing::Contains(HasSubstr("handoff storage declare-lost storage-2")));
 
-  call("DeclareStorageServerLost", "name: 'storage-2'");
+  call("DeclareStorageServerLost", "name: 'storage-2' accepts_data_loss: true");
   simulation.run_for(30s);
   write_block('c');
   expect_intact_disk();
@@ -397,7 +397,7 @@ TEST_F(VirtualPoolWithSpareTest, DeadMemberOfACrashedOwnersLogIsReplacedOnlyOnce
   simulation.run_for(10min);
   EXPECT_FALSE(wait_for_replacement(dead_index, 1min));
 
-  call("DeclareStorageServerLost", fmt::format("name: 'storage-{}'", dead_index));
+  call("DeclareStorageServerLost", fmt::format("name: 'storage-{}' accepts_data_loss: true", dead_index));
   ASSERT_TRUE(wait_for_replacement(dead_index, 2min));
   ASSERT_TRUE(wait_for_takeover(30s));
   expect_last_block();

@@ -133,21 +133,22 @@ TEST_P(ThirdServerTest, OwnedLogsWaitOnlyForTheCommandThatTheStatusNames) {
   simulation.run_for(11min);
   ASSERT_FALSE(is_running_as_recorded("running"));
   EXPECT_EQ(get_health().unavailable_log_count(), 4);
-  EXPECT_THAT(list_warnings(),
-              Contains(testing::AllOf(HasSubstr("4 logs wait"),
-                                      HasSubstr("'handoff storage declare-lost storage-2'"))));
+  EXPECT_THAT(
+      list_warnings(),
+      Contains(testing::AllOf(HasSubstr("4 logs wait"),
+                              HasSubstr("'handoff storage declare-lost storage-2 --accept-data-loss'"))));
 
-  call_for_server("DeclareStorageServerLost", 2);
+  accept_loss_of_server(2);
 
   EXPECT_TRUE(wait_until([&] { return is_running_as_recorded("running"); }, 20s));
   expect_attached_disk_has(block);
   EXPECT_THAT(list_warnings(), Not(Contains(HasSubstr("declare-lost"))));
-  EXPECT_THAT(list_warnings(), Contains("4 logs were recovered without storage-2; no loss was detected"));
+  EXPECT_THAT(list_warnings(), Contains(HasSubstr("4 logs were recovered without storage-2")));
 }
 
 TEST_P(ThirdServerTest, DeclarationOutlastsAFailover) {
   lose_power_and_third_server();
-  call_for_server("DeclareStorageServerLost", 2);
+  accept_loss_of_server(2);
   restart_leader();
 
   EXPECT_TRUE(wait_until([&] { return is_running_as_recorded("running"); }, 2min));
@@ -265,7 +266,7 @@ class LostWriteTest : public PowerLossTest {
   void roll_back_first_member() { storage.get_node(members[0]).get_disk().restore_snapshot(snapshot); }
   void boot_site_and_declare_third_member_lost() {
     boot_site_without(members[2]);
-    call_for_server("DeclareStorageServerLost", members[2]);
+    accept_loss_of_server(members[2]);
     simulation.run_for(1min);
   }
   void expect_recovery_needs_acceptance(const std::string& cause) {
@@ -301,7 +302,7 @@ TEST_F(LostWriteTest, WitnessOfTheRollbackPreventsTheAutomaticRecovery) {
   boot_site_and_declare_third_member_lost();
 
   EXPECT_FALSE(can_export("disk: 'data'"));
-  EXPECT_THAT(list_warnings(), Not(Contains(HasSubstr("no loss was detected"))));
+  EXPECT_THAT(list_warnings(), Not(Contains(HasSubstr("were recovered"))));
 }
 
 TEST_F(LostWriteTest, LaterPositionInTheCatalogPreventsTheAutomaticRecovery) {

@@ -85,7 +85,7 @@ TEST_F(QuarantineRecoveryTest, OperatorEndsTheWaitAndTheReturningReplicaAgrees) 
   roll_back_unwitnessed(false);
   EXPECT_TRUE(is_refused("DeclareStorageServerLost", "name: 'storage-0'", ErrorCode::kFailedPrecondition,
                          "has reported"));
-  call("DeclareStorageServerLost", "name: 'storage-1'");
+  call("DeclareStorageServerLost", "name: 'storage-1' accepts_data_loss: true");
   simulation.run_for(1min);
   EXPECT_EQ(call<v1::StorageRecovery>("RecoverStorage").log_count(), 0);
   ASSERT_OK_AND_ASSIGN(attachment, take_over_disk());

@@ -158,10 +158,12 @@ TEST_F(RebootedMemberTest, FinalPositionOfARestoredBackupConfirmsNothing) {
   expect_last_block();
 }
 
-// Every node that answers looks as it does in the next test, so this is outside the fault model.
+// Only etcd's Raft log distinguishes this from the next test.
 TEST_F(RebootedMemberTest, UnwitnessedRestoreAndRollbackAreReportedWhenTheThirdServerReturns) {
   roll_back_server_and_etcd(/*report_duration=*/0s);
+  EXPECT_FALSE(take_over_disk());
 
+  call("DeclareStorageServerLost", "name: 'storage-2' accepts_data_loss: true");
   ASSERT_OK(take_over_disk());
   storage.restart_server(2);
   simulation.run_for(1min);

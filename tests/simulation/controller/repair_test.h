@@ -16,6 +16,9 @@ class RepairTest : public StoragePoolTest {
   void call_for_server(const std::string& method_name, size_t index) {
     call(method_name, fmt::format("name: 'storage-{}'", index));
   }
+  void accept_loss_of_server(size_t index) {
+    call("DeclareStorageServerLost", fmt::format("name: 'storage-{}' accepts_data_loss: true", index));
+  }
   v1::Attachment attach_disk(const std::string& name) {
     return call<v1::Attachment>("AttachDisk",
                                 fmt::format("name: '{}' host: 'host-0' mode: ATTACH_MODE_TAKEOVER", name));

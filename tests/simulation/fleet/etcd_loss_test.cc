@@ -82,7 +82,7 @@ class EtcdLossWithoutQuorumTest : public testing::Test {
     fleet.simulation.run_for(10s);
   }
   void declare_server_lost() {
-    ASSERT_OK(fleet.run(fleet.call_with_name("DeclareStorageServerLost", absent_node.get_name())));
+    ASSERT_OK(fleet.run(fleet.accept_loss_of_server(absent_node.get_name())));
     fleet.simulation.run_for(1min);
   }
   void expect_recovered_disk() {
@@ -107,6 +107,7 @@ TEST_F(EtcdLossWithoutQuorumTest, DiskIsUsableBesideAServerWhoseShardsAreAllDama
       fmt::format("/storage/{:016x}/shard-0/index/entries", fleet.storage.get_server(2).server_id()), 0));
   absent_node.restart();
   fleet.simulation.run_for(1min);
+  declare_server_lost();
   EXPECT_EQ(fleet.connect(fleet.attach_disk(fleet.destination)).read_block(0).value(), 'a');
 }
 
@@ -114,6 +115,7 @@ TEST_F(EtcdLossWithoutQuorumTest, ImageKeepsItsNameBesideAnEmptiedServer) {
   absent_node.get_disk().wipe();
   absent_node.restart();
   fleet.simulation.run_for(1min);
+  declare_server_lost();
 
   EXPECT_OK(fleet.run(fleet.call_with_name("GetImage", kImageName)));
   expect_recovered_disk();

@@ -16,6 +16,8 @@ TEST(UnconfirmedUnknownLogTest, DiskBesideALostMemberIsRebuiltForARecovery) {
   fleet.restore_backup(backup);
   fleet.end_faults();
   fleet.simulation.run_for(1min);
+  ASSERT_OK(fleet.run(fleet.accept_loss_of_server("storage-2")));
+  fleet.simulation.run_for(10s);
 
   ASSERT_OK(fleet.run(fleet.call_with_name("GetDisk", kDiskName)));
   v1::RecoverStorageRequest request;

@@ -154,7 +154,7 @@ Task<> lose_server_in_power_loss(FaultContext& context) {
   }
   co_await sleep_for(context.random.generate_duration(20s));
   if (context.random.generate_bool(0.5)) {
-    std::ignore = co_await context.fleet.call_with_name("DeclareStorageServerLost", dead_node.get_name());
+    std::ignore = co_await context.fleet.accept_loss_of_server(dead_node.get_name());
   }
   co_await context.restart_later(dead_node, "destruction in a power loss");
 }

@@ -105,6 +105,7 @@ std::optional<std::string> MemoryMetadataStore::find_value(const std::string& ke
 
 std::optional<std::string> MemoryMetadataStore::apply_transaction(
     const controller::Transaction& transaction) {
+  ++raft_index_;
   if (find_value(transaction.guard_key) == transaction.expected_value) {
     std::set<std::string> keys;
     size_t size = 0;
@@ -161,6 +162,11 @@ Task<Result<std::vector<controller::StoreMember>>> MemoryMetadataStore::list_mem
   co_return std::vector<controller::StoreMember>{{.name = "etcd", .is_up = true, .is_leader = true}};
 }
 
+Task<Result<uint64_t>> MemoryMetadataStore::read_raft_index() {
+  CO_RETURN_IF_ERROR(co_await deliver_request());
+  co_return raft_index_;
+}
+
 MemoryMetadataStore::Backup MemoryMetadataStore::create_backup() const {
   Backup backup;
   for (const auto& [key, value] : values_) {
@@ -178,6 +184,7 @@ void MemoryMetadataStore::restore_backup(const Backup& backup) {
       watch->changed.notify_all();
     }
   }
+  raft_index_ = 0;
   leases_.clear();
   values_.clear();
   for (const auto& [key, text] : backup) {

@@ -23,8 +23,10 @@ class MemoryMetadataStore : public controller::MetadataStore {
                                                                       std::string end_key) override;
   Task<Result<std::optional<std::string>>> commit(controller::Transaction transaction) override;
   Task<Result<std::vector<controller::StoreMember>>> list_members() override;
+  Task<Result<uint64_t>> read_raft_index() override;
 
-  // A backup omits the keys that have a lease, and a restoration ends every lease and every watch.
+  // A backup omits the keys that have a lease, and a restoration ends every lease and every watch, and
+  // starts a new Raft log.
   Backup create_backup() const;
   void restore_backup(const Backup& backup);
   // Delivers every transaction whose response was lost a second time.
@@ -69,6 +71,7 @@ class MemoryMetadataStore : public controller::MetadataStore {
   std::map<int64_t, Lease> leases_;
   std::vector<controller::Transaction> lost_transactions_;
   int64_t last_lease_id_ = 0;
+  uint64_t raft_index_ = 0;
   uint64_t written_bytes_ = 0;
   uint64_t read_entry_count_ = 0;
   std::vector<std::weak_ptr<Watch>> watches_;

@@ -68,6 +68,13 @@ class Fleet {
     request.set_name(name);
     return call_api<Response>(method_name, std::move(request));
   }
+  // `storage declare-lost --accept-data-loss`.
+  Task<Result<wire::Empty>> accept_loss_of_server(const std::string& name) {
+    v1::DeclareLostRequest request;
+    request.set_name(name);
+    request.set_accepts_data_loss(true);
+    return call_api("DeclareStorageServerLost", std::move(request));
+  }
 
   // Runs.
   void create_disk(const std::string& name, uint64_t size, bool has_base_image);

@@ -313,7 +313,21 @@ Task<Result<>> recover_unconfirmed_logs(Fleet& fleet, const DataLossServers& dat
 Task<> declare_virtual_servers_lost(Fleet& fleet, const DataLossServers& data_loss_servers) {
   if (fleet.storage.get_options(0).platform == wire::PLATFORM_VIRTUAL) {
     for (const std::string& name : data_loss_servers) {
-      const auto response = co_await fleet.call_with_name("DeclareStorageServerLost", name);
+      const auto response = co_await fleet.accept_loss_of_server(name);
+      log_info("declare-lost of {} returned: {}", name, response ? "success" : response.error().message);
+    }
+  }
+}
+
+// The runbook's procedure for a catalog that waits, after a restore of etcd, for a destroyed member.
+Task<> declare_catalog_members_lost(Fleet& fleet, const DataLossServers& data_loss_servers) {
+  const auto catalog = co_await fleet.call_api<v1::Catalog>("GetCatalog");
+  if (!catalog || catalog->status().reason().find("etcd was restored") == std::string::npos) {
+    co_return;
+  }
+  for (const std::string& name : catalog->status().members()) {
+    if (data_loss_servers.contains(name)) {
+      const auto response = co_await fleet.accept_loss_of_server(name);
       log_info("declare-lost of {} returned: {}", name, response ? "success" : response.error().message);
     }
   }
@@ -326,6 +340,7 @@ Task<Result<>> check_progress(Fleet& fleet, VmRestarts restarts, const DataLossS
     while (!data_loss_servers.empty()) {
       co_await sleep_for(kRecoveryInterval);
       co_await declare_virtual_servers_lost(fleet, data_loss_servers);
+      co_await declare_catalog_members_lost(fleet, data_loss_servers);
       if (const Result<> result = co_await recover_unconfirmed_logs(fleet, data_loss_servers); !result) {
         log_info("no recovery: {}", result.error().message);
       }

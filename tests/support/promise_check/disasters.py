@@ -34,10 +34,10 @@ class DisasterInjector(MistakeInjector):
         names = {server["name"] for server in self.cluster.wait_for_success("storage", "list")["servers"]
                  if server["state"] == "superseded" and server["replica_count"] > 0}
         for warning in self.cluster.run_json("cluster", "status").get("warnings", []):
-            names.update(re.findall(r"run 'handoff storage declare-lost (\S+)'", warning))
+            names.update(re.findall(r"run 'handoff storage declare-lost (\S+) --accept-data-loss'", warning))
         for name in names:
             log_event(self.cluster, f"declare-lost {name}")
-            self.cluster.run_json("storage", "declare-lost", name, exit_code=None)
+            self.cluster.run_json("storage", "declare-lost", name, "--accept-data-loss", exit_code=None)
 
     def inject_next(self):
         self.backups.append(EtcdBackup(self.cluster, self.backup_directory))
@@ -80,7 +80,7 @@ class DisasterInjector(MistakeInjector):
         with self.restart_nodes(names):
             self.cluster.signal_nodes(signal.SIGSTOP, dead_name)
             cut_power(self.cluster, *names)
-        self.cluster.wait_for_success("storage", "declare-lost", dead_name)
+        self.cluster.wait_for_success("storage", "declare-lost", dead_name, "--accept-data-loss")
         self.wait_for_recovery()
         self.cluster.wipe_node(dead_name)
 
