@@ -41,23 +41,24 @@ Result<Output> confirm_records(Invocation& invocation) {
 }  // namespace
 
 CommandGroup make_catalog_commands() {
-  return {"catalog",
-          "The replicated log that has the records of all VMs, disks and images",
-          {
-              {.verb = "show",
-               .help = "Show the catalog's state, and the records that need a confirmation",
-               .examples = {""},
-               .run = show_catalog},
-              {.verb = "confirm",
-               .help = "After a recovery of the catalog, make records usable again",
-               .parameters = {{"NAME", kNameType, "A VM with its disks, a disk or an image"},
-                              {"--all", kFlagType, "Every record that nothing contradicts"},
-                              {"--force", kFlagType,
-                               "Remove a record that storage has deleted; apply another contradicted one"}},
-               .examples = {"web", "--all"},
-               .run = confirm_records,
-               .notes = "A confirmed record takes effect: a VM starts or stops as it says."},
-          }};
+  return {
+      "catalog",
+      "The replicated log that has the records of all VMs, disks and images",
+      {
+          {.verb = "show",
+           .help = "Show the catalog's state, and the records that need a confirmation",
+           .examples = {""},
+           .run = show_catalog},
+          {.verb = "confirm",
+           .help = "After a recovery of the catalog, make records usable again",
+           .parameters = {{"NAME", kNameType, "A VM with its disks, a disk or an image"},
+                          {"--all", kFlagType, "Every record that nothing contradicts"},
+                          {"--force", kFlagType,
+                           "Remove an outdated record and keep its data; apply another contradicted one"}},
+           .examples = {"web", "--all"},
+           .run = confirm_records,
+           .notes = "A confirmed record takes effect: a VM starts or stops as it says."},
+      }};
 }
 
 }  // namespace handoff::cli

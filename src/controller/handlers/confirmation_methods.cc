@@ -135,23 +135,41 @@ Result<> check_no_domain_has_disks(const Inventory& inventory, const Group& grou
   return {};
 }
 
-// Repeats the deletions that storage shows. Returns whether the group is erased. The disks of a VM still
-// need a confirmation then.
-Task<bool> apply_tombstones(LeadershipTerm& term, Group& group) {
+// The logs keep their data, and become unrecorded.
+void forget_disk(LeadershipTerm& term, Group& group) {
+  const stored::Disk& disk = term.inventory.disks.at(group.get_name()).record;
+  term.logs.forget_logs(disk.volume().log_ids());
+  term.logs.forget_logs(disk.next_volume().log_ids());
+  term.logs.forget_logs(disk.reserved_log_ids());
+  erase_disk(term, group);
+}
+
+// Removes the records that storage has outdated, and deletes no data. Returns whether the group is erased.
+// The disks of a VM still need a confirmation then.
+Task<bool> remove_outdated_records(LeadershipTerm& term, Group& group, const Evidence& evidence) {
   Inventory& inventory = term.inventory;
-  bool has_deleted_disk = false;
+  bool has_outdated_disk = false;
   for (const std::string& name : group.record.disks()) {
     const stored::Disk& disk = inventory.disks.at(name).record;
-    has_deleted_disk |= co_await has_tombstone(term.context, LogId(disk.volume().log_ids(0)));
+    has_outdated_disk |= !check_has_no_later_volume(evidence.chains, disk);
+    has_outdated_disk |= co_await has_tombstone(term.context, LogId(disk.volume().log_ids(0)));
     const Result<> chain = co_await check_disk_chain_is_current(term.context, term.logs, disk);
-    has_deleted_disk |= !chain && chain.error().code == ErrorCode::kNotFound;
+    has_outdated_disk |= !chain && chain.error().code == ErrorCode::kNotFound;
   }
   const LogId ownership_log_id{group.record.ownership_log_id()};
-  if (!has_deleted_disk &&
-      (ownership_log_id == 0 || !co_await has_tombstone(term.context, ownership_log_id))) {
+  bool may_be_owned = ownership_log_id != 0 && !co_await has_tombstone(term.context, ownership_log_id);
+  if (!has_outdated_disk && (ownership_log_id == 0 || may_be_owned)) {
     co_return false;
   }
+  if (may_be_owned && !evidence.owner_names.contains(group.get_id())) {
+    const auto replies = co_await term.logs.probe_log(ownership_log_id);
+    may_be_owned = !replies || !repair::ends_with_detachment(*replies);
+  }
   const auto batch = inventory.begin_batch();
+  // Its deletion would end the guest, and drop the unflushed writes.
+  if (may_be_owned) {
+    term.logs.forget_log(ownership_log_id);
+  }
   term.logs.delete_log(ownership_log_id);
   if (group.record.has_vm()) {
     const auto disk_names = group.record.disks();
@@ -160,8 +178,8 @@ Task<bool> apply_tombstones(LeadershipTerm& term, Group& group) {
       Group& standalone = *inventory.groups.at(inventory.disks.at(name).group_id);
       inventory.edit_record(standalone)->set_needs_confirmation(true);
     }
-  } else if (has_deleted_disk) {
-    erase_disk(term, group);
+  } else if (has_outdated_disk) {
+    forget_disk(term, group);
   } else {
     const auto record = inventory.edit_record(group);
     record_detachment(*record);
@@ -177,11 +195,11 @@ Task<Result<bool>> confirm_group(LeadershipTerm& term, std::shared_ptr<Group> gr
   if (group->is_erased || !group->record.needs_confirmation()) {
     co_return !group->is_erased;
   }
+  if (is_forced && co_await remove_outdated_records(term, *group, evidence)) {
+    co_return false;
+  }
   for (const std::string& name : group->record.disks()) {
     CO_RETURN_IF_ERROR(check_has_no_later_volume(evidence.chains, term.inventory.disks.at(name).record));
-  }
-  if (is_forced && co_await apply_tombstones(term, *group)) {
-    co_return false;
   }
   CO_RETURN_IF_ERROR(check_no_domain_has_disks(term.inventory, *group, evidence));
   Result<> is_current =
@@ -240,16 +258,12 @@ Task<Result<bool>> confirm_image(LeadershipTerm& term, stored::Image record, con
   co_return true;
 }
 
-Task<Result<bool>> confirm_snapshot(LeadershipTerm& term, stored::Snapshot record, const Evidence& evidence,
-                                    bool is_forced) {
+Task<Result<bool>> confirm_snapshot(LeadershipTerm& term, stored::Snapshot record, bool is_forced) {
   Inventory& inventory = term.inventory;
   Result<> is_current;
   for (const stored::SnapshotDisk& disk : record.disks()) {
     if (is_current) {
       is_current = co_await check_chain_is_current(term.context, term.logs, LayerId(disk.layer_id()));
-    }
-    if (is_current && !is_forced) {
-      is_current = check_has_no_unrecorded_child(evidence.chains, LayerId(disk.layer_id()));
     }
   }
   const auto entry = inventory.snapshots.find(record.name());
@@ -283,7 +297,7 @@ void add_outcome(v1::RecordConfirmation& confirmation, const std::string& kind, 
   } else if (*is_confirmed) {
     confirmation.set_confirmed_count(confirmation.confirmed_count() + 1);
   } else {
-    log_warning("removed the record of an object that storage has deleted: {}={}", kind, name);
+    log_warning("removed the record of an object that storage has deleted or changed: {}={}", kind, name);
     confirmation.set_removed_count(confirmation.removed_count() + 1);
   }
 }
@@ -327,7 +341,7 @@ Task<Result<v1::RecordConfirmation>> confirm_records(LeadershipTerm& term,
   const Evidence evidence = co_await collect_evidence(term);
   for (const stored::Snapshot& snapshot : snapshots) {
     add_outcome(confirmation, "snapshot", snapshot.name(),
-                co_await confirm_snapshot(term, snapshot, evidence, request.force()));
+                co_await confirm_snapshot(term, snapshot, request.force()));
   }
   co_await run_for_each(std::move(group_ids), kMaxConcurrentCheckCount, [&](GroupId group_id) -> Task<> {
     if (const auto group = inventory.find_group(group_id)) {
@@ -339,6 +353,7 @@ Task<Result<v1::RecordConfirmation>> confirm_records(LeadershipTerm& term,
     add_outcome(confirmation, "image", image.name(),
                 co_await confirm_image(term, image, evidence, request.force()));
   }
+  term.unrecorded_readers.request_search();
   co_return confirmation;
 }
 

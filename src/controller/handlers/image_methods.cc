@@ -158,7 +158,7 @@ Result<v1::Image> get_image(LeadershipTerm& term, const v1::NameRequest& request
   return describe_image(term.inventory, *image);
 }
 
-Result<wire::Empty> delete_image(LeadershipTerm& term, const v1::NameRequest& request) {
+Result<VolumeId> check_image_is_unreferenced(LeadershipTerm& term, const v1::NameRequest& request) {
   ASSIGN_OR_RETURN(const Image* const image, resolve_image(term.inventory, request.name()));
   if (!image->clone_names.empty()) {
     return make_error(ErrorCode::kFailedPrecondition, "image {} is the base of disk {}: clone_count={}",
@@ -169,8 +169,21 @@ Result<wire::Empty> delete_image(LeadershipTerm& term, const v1::NameRequest& re
                       request.name(), describe_reader(term.inventory, *image->layer_ids.begin()),
                       count_clones(term.inventory, *image));
   }
+  return VolumeId(image->record.volume().id());
+}
+
+Task<Result<wire::Empty>> delete_image(LeadershipTerm& term, const v1::NameRequest& request) {
+  CO_ASSIGN_OR_RETURN(const VolumeId volume_id, check_image_is_unreferenced(term, request));
+  if (const Result<> unread = co_await term.unrecorded_readers.check_image_is_unread(volume_id); !unread) {
+    co_return make_error(unread.error().code, "cannot delete image {}: {}", request.name(),
+                         unread.error().message);
+  }
+  CO_ASSIGN_OR_RETURN(const VolumeId current_id, check_image_is_unreferenced(term, request));
+  if (current_id != volume_id) {
+    co_return make_error(ErrorCode::kNotFound, "image {} was deleted and imported again", request.name());
+  }
   term.images.delete_image(request.name());
-  return wire::Empty();
+  co_return wire::Empty();
 }
 
 Task<Result<>> export_volume(LeadershipTerm& term, ApiStream& stream) {

@@ -2,6 +2,7 @@
 
 #include "base/common/log.h"
 #include "base/io/combinators.h"
+#include "controller/handlers/catalog_methods.h"
 #include "controller/handlers/handler_support.h"
 #include "controller/state/layer_chain.h"
 
@@ -19,8 +20,10 @@ std::set<uint64_t> expand_id(const UnrecordedLogs& logs, uint64_t id) {
     const stored::Volume& volume = get_labeled_volume(label);
     if (label.has_group() && (id == log_id || id == label.group().id())) {
       ids.insert({log_id, label.group().id()});
-    } else if (id == get_labeled_id(label) || contains_value(volume.log_ids(), id)) {
+    } else if (id == get_labeled_id(label) || contains_value(volume.log_ids(), id) ||
+               contains_value(log.resized_log_ids, id)) {
       ids.insert(volume.log_ids().begin(), volume.log_ids().end());
+      ids.insert(log.resized_log_ids.begin(), log.resized_log_ids.end());
     }
   }
   return ids;
@@ -37,7 +40,7 @@ Result<> check_has_no_clone(const UnrecordedLogs& logs, const std::set<uint64_t>
   for (const auto& [log_id, log] : logs) {
     const stored::LogLabel& label = log.label;
     const bool is_on_image = !label.has_group() && !label.volume_ids().empty();
-    if (volume_ids.contains(is_on_image ? label.volume_ids(0) : uint64_t{get_labeled_parent_id(label)})) {
+    if (volume_ids.contains(get_labeled_base_id(label))) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "the {} is the base of disk {}; export and delete that first: volume_id={:016x}",
                         is_on_image ? "image" : "layer",
@@ -46,6 +49,83 @@ Result<> check_has_no_clone(const UnrecordedLogs& logs, const std::set<uint64_t>
     }
   }
   return {};
+}
+
+// Fails if the host's group, which `layout` describes, reads or writes one of log_ids.
+Result<> check_group_lacks_logs(const Inventory& inventory, const std::string& host_name,
+                                const wire::GroupLayout& layout, const std::set<LogId>& log_ids) {
+  const auto has_selected_log = [&](const wire::VolumeLayout& volume) {
+    return std::ranges::any_of(
+        volume.logs(), [&](const wire::LogLayout& log) { return log_ids.contains(LogId(log.log_id())); });
+  };
+  for (const wire::DiskLayout& disk : layout.disks()) {
+    if (has_selected_log(disk.overlay()) || has_selected_log(disk.base()) ||
+        std::ranges::any_of(disk.layers(), has_selected_log)) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "disk {} on host {} uses that data; {}, and export the data afterwards",
+          sanitize_reason(disk.name()), host_name,
+          inventory.groups.contains(GroupId(layout.group_id()))
+              ? "stop its VM or detach it"
+              : fmt::format("shut its guest down, run 'handoff cluster delete-unrecorded --id {}'",
+                            layout.group_id()));
+    }
+  }
+  return {};
+}
+
+Task<Result<>> check_host_lacks_logs(LeadershipTerm& term, std::string host_name,
+                                     const std::set<LogId>& log_ids, const std::set<GroupId>& closing_ids) {
+  const auto fail_without_answer = [&](const Error& cause) -> Result<> {
+    if (!term.inventory.cluster.may_lack_records() || !term.inventory.find_host(host_name)) {
+      return {};
+    }
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "host {0} may use that data; start it, or run 'handoff host delete {0}': {1}",
+                      host_name, cause.message);
+  };
+  const Result<HostStatusPointer> status = co_await term.host_client.fetch_status(host_name);
+  if (!status) {
+    co_return fail_without_answer(status.error());
+  }
+  for (const wire::GroupStatus& group : (*status)->groups()) {
+    if (closing_ids.contains(GroupId(group.group_id()))) {
+      continue;
+    }
+    wire::DescribeGroupRequest request;
+    request.set_group_id(group.group_id());
+    if (const auto description = co_await term.host_client.call(host_name, wire::kDescribeGroup, request)) {
+      CO_RETURN_IF_ERROR(check_group_lacks_logs(term.inventory, host_name, description->layout(), log_ids));
+    } else if (description.error().code != ErrorCode::kNotFound) {
+      co_return fail_without_answer(description.error());
+    }
+  }
+  co_return {};
+}
+
+// Fails if a record, or a group other than closing_ids, may need one of log_ids. An unconfirmed record does
+// not show its logs: a lost resize, snapshot, revert, merge or flattening has given it unrecorded ones.
+Task<Result<>> check_data_is_unused(LeadershipTerm& term, const LogSearch& search, std::set<LogId> log_ids,
+                                    std::set<GroupId> closing_ids) {
+  if (log_ids.empty()) {
+    co_return {};
+  }
+  if (const uint64_t count = describe_catalog(term).unconfirmed_count(); count > 0) {
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        "unrecorded data may belong to the {} records that need a confirmation; run 'handoff "
+        "catalog confirm --all' first",
+        count);
+  }
+  if (term.inventory.cluster.may_lack_records()) {
+    CO_RETURN_IF_ERROR(search.completeness);
+  }
+  std::vector<Task<Result<>>> checks;
+  checks.reserve(term.inventory.hosts.size());
+  for (const auto& [name, host] : term.inventory.hosts) {
+    checks.push_back(check_host_lacks_logs(term, name, log_ids, closing_ids));
+  }
+  co_return co_await run_all(std::move(checks));
 }
 
 // False if a log of the group has permanently lost its quorum. No recovery covers a log without a record, so
@@ -126,11 +206,21 @@ Task<Result<v1::UnrecordedDeletion>> delete_unrecorded(LeadershipTerm& term,
 
   std::vector<UnrecordedGroups::Entry> flushable_groups;
   std::vector<UnrecordedGroups::Entry> unflushable_groups;
+  std::set<GroupId> closing_ids;
   for (const UnrecordedGroups::Entry& entry : term.unrecorded_groups.list_groups()) {
     if (is_selected(entry.group_id)) {
+      closing_ids.insert(entry.group_id);
       (can_flush(search, entry.group_id) ? flushable_groups : unflushable_groups).push_back(entry);
     }
   }
+  std::set<LogId> data_log_ids;
+  for (const auto& [log_id, log] : search.logs) {
+    if (is_selected(log_id) && !log.label.has_group()) {
+      data_log_ids.insert(log_id);
+    }
+  }
+  CO_RETURN_IF_ERROR(
+      co_await check_data_is_unused(term, search, std::move(data_log_ids), std::move(closing_ids)));
   v1::UnrecordedDeletion deletion;
   deletion.set_group_count(flushable_groups.size() + unflushable_groups.size());
   CO_RETURN_IF_ERROR(co_await close_groups(term, flushable_groups, kCloseTimeout));
@@ -160,6 +250,7 @@ Task<Result<v1::UnrecordedDeletion>> delete_unrecorded(LeadershipTerm& term,
   });
   // An owner that does not report may serve the disks until its storage lease ends.
   co_await sleep_for(has_ownership_log ? wire::kLeaseDuration : 0s);
+  term.unrecorded_readers.request_search();
   co_await term.scanner.request_scan().wait();
   CO_RETURN_IF_ERROR(result);
   CO_RETURN_IF_ERROR(co_await close_groups(term, unflushable_groups, kCloseTimeout));

@@ -104,6 +104,11 @@ bool ImageManager::is_import_interrupted(const std::string& name) const {
 Result<> ImageManager::abandon_import(const std::string& name) {
   if (is_import_interrupted(name)) {
     resolutions_.erase(VolumeId(inventory_.images.at(name).record.volume().id()));
+    const auto batch = inventory_.begin_batch();
+    // The lost transactions may have finished the import, and cloned the image.
+    if (const stored::Image& record = inventory_.images.at(name).record; record.needs_confirmation()) {
+      logs_.forget_logs(record.volume().log_ids());
+    }
     delete_image(name);
   } else if (inventory_.find_image(name)) {
     return make_error(ErrorCode::kUnavailable,

@@ -146,6 +146,19 @@ void LogManager::delete_log(LogId log_id) {
   }
 }
 
+void LogManager::forget_log(LogId log_id) {
+  if (find_live_log(log_id)) {
+    inventory_.erase_log(log_id);
+    ++forgotten_count_;
+  }
+}
+
+void LogManager::forget_logs(const google::protobuf::RepeatedField<uint64_t>& log_ids) {
+  for (const uint64_t log_id : log_ids) {
+    forget_log(LogId(log_id));
+  }
+}
+
 void LogManager::delete_volume(const stored::Volume& volume) {
   for (const LogId log_id : decode_ids<LogId>(volume.log_ids())) {
     delete_log(log_id);

@@ -27,6 +27,10 @@ class LogManager {
   // Marks the log as deleted, if it exists. Its replicas are deleted in the background.
   void delete_log(LogId log_id);
   void delete_volume(const stored::Volume& volume);
+  // Erases the record of a log that is not marked as deleted. Its replicas stay, and are then unrecorded.
+  void forget_log(LogId log_id);
+  void forget_logs(const google::protobuf::RepeatedField<uint64_t>& log_ids);
+  uint64_t get_forgotten_count() const { return forgotten_count_; }
   // Deletes those that the volume lacks, and clears the list.
   void delete_reserved_logs(Disk& disk);
   void delete_next_volume(Disk& disk);
@@ -63,6 +67,7 @@ class LogManager {
   // The logs that had neither replicas nor a known end at the start of the term. The catalog may have lost
   // their creation.
   std::set<LogId> inherited_log_ids_;
+  uint64_t forgotten_count_ = 0;
   WorkQueue<LogId> deletions_;
   KnownEnds known_ends_{context_, *this, request_repair_};
 };

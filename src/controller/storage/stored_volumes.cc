@@ -38,8 +38,7 @@ v1::StoredVolume describe_label(const stored::LogLabel& label) {
   }
   v1::StoredVolume description =
       label.has_layer() ? describe_layer(label.layer()) : describe_volume("disk", label.disk());
-  description.set_base_volume_id(label.volume_ids().empty() ? uint64_t{get_labeled_parent_id(label)}
-                                                            : label.volume_ids(0));
+  description.set_base_volume_id(get_labeled_base_id(label));
   return description;
 }
 
@@ -172,6 +171,17 @@ void add_label(Labels& labels, const stored::LogLabel& label) {
   }
 }
 
+// Precondition: the log has a record.
+Task<> add_stored_labels(const TermContext& context, LogId log_id, Labels& labels) {
+  for (const repair::ReplicaReply& reply :
+       co_await probe_members(context, build_log_layout(context.inventory, log_id))) {
+    if (stored::LogLabel label; reply.has_replica() && !reply.has_status(wire::LOG_STATUS_DELETED) &&
+                                label.ParseFromString(reply.response->label())) {
+      add_label(labels, label);
+    }
+  }
+}
+
 // A merge that the catalog has lost leaves a layer's label on the logs of another recorded volume.
 Task<> add_unconfirmed_labels(const TermContext& context, Labels& labels) {
   const Inventory& inventory = context.inventory;
@@ -191,15 +201,8 @@ Task<> add_unconfirmed_labels(const TermContext& context, Labels& labels) {
     }
   }
   co_await run_for_each(std::move(log_ids), kMaxConcurrentLabelProbeCount, [&](LogId log_id) -> Task<> {
-    if (!inventory.logs.contains(log_id)) {
-      co_return;
-    }
-    for (const repair::ReplicaReply& reply :
-         co_await probe_members(context, build_log_layout(inventory, log_id))) {
-      if (stored::LogLabel label; reply.has_replica() && !reply.has_status(wire::LOG_STATUS_DELETED) &&
-                                  label.ParseFromString(reply.response->label())) {
-        add_label(labels, label);
-      }
+    if (inventory.logs.contains(log_id)) {
+      co_await add_stored_labels(context, log_id, labels);
     }
   });
 }
@@ -275,6 +278,15 @@ Result<wire::Position> select_log_end(const Inventory& inventory, const wire::Lo
 
 }  // namespace
 
+Task<bool> has_unrecorded_parent(const TermContext& context, LogId first_log_id, VolumeId volume_id) {
+  Labels labels;
+  if (context.inventory.logs.contains(first_log_id)) {
+    co_await add_stored_labels(context, first_log_id, labels);
+  }
+  const LayerId parent_id = get_labeled_parent_id(labels[volume_id]);
+  co_return parent_id != 0 && !context.inventory.layers.contains(parent_id);
+}
+
 Result<> check_size_is_current(const wire::VolumeLayout& volume, const repair::ReplicaReplies& replies) {
   if (const uint64_t stored_size = find_size_record(replies).size(); stored_size > volume.size()) {
     return make_error(
@@ -310,12 +322,20 @@ Task<v1::StoredVolumeList> list_unrecorded_volumes(const TermContext& context) {
   list.mutable_volumes()->Assign(volumes.begin(), volumes.end());
   if (!search.completeness) {
     list.set_warning(search.completeness.error().message);
+  } else if (list.volume_count() > volumes.size()) {
+    list.set_warning(fmt::format("{} older volumes are listed only after the deletion of these",
+                                 list.volume_count() - volumes.size()));
   }
   co_return list;
 }
 
 Task<Result<StoredVolume>> find_stored_volume(const TermContext& context, VolumeId volume_id) {
-  if (std::optional<StoredVolume> volume = find_recorded_volume(context.inventory, volume_id)) {
+  std::optional<StoredVolume> volume = find_recorded_volume(context.inventory, volume_id);
+  if (volume && volume->description.kind() == "disk" && volume->layout.layers().empty() &&
+      co_await has_unrecorded_parent(context, LogId(volume->layout.overlay().logs(0).log_id()), volume_id)) {
+    volume.reset();
+  }
+  if (volume) {
     CO_RETURN_IF_ERROR(co_await apply_size_record(context, *volume));
     co_return std::move(*volume);
   }

@@ -26,6 +26,10 @@ Task<v1::StoredVolumeList> list_unrecorded_volumes(const TermContext& context);
 // that storage has recorded, if that is larger.
 Task<Result<StoredVolume>> find_stored_volume(const TermContext& context, VolumeId volume_id);
 
+// Whether the newest label of a recorded disk or layer names a parent that has no record, as it does after a
+// flattening that the catalog has lost.
+Task<bool> has_unrecorded_parent(const TermContext& context, LogId first_log_id, VolumeId volume_id);
+
 // Fails if `replies`, those of the first log of `volume`, show that the disk is larger than volume.size.
 Result<> check_size_is_current(const wire::VolumeLayout& volume, const repair::ReplicaReplies& replies);
 

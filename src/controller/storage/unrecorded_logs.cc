@@ -54,6 +54,11 @@ LayerId get_labeled_parent_id(const stored::LogLabel& label) {
   return LayerId(label.has_layer() ? label.layer().parent_layer_id() : label.disk().parent_layer_id());
 }
 
+VolumeId get_labeled_base_id(const stored::LogLabel& label) {
+  return label.has_group() || label.volume_ids().empty() ? get_labeled_parent_id(label)
+                                                         : VolumeId(label.volume_ids(0));
+}
+
 bool is_recorded_log(const Inventory& inventory, LogId log_id) {
   return inventory.logs.contains(log_id) || wire::is_catalog_log_id(log_id);
 }
@@ -73,7 +78,11 @@ Task<Result<>> add_unrecorded_replica(const TermContext& context, const StorageS
   UnrecordedLog& log = logs[log_id];
   log.layout.set_log_id(log_id);
   log.holder_ids.insert(server.get_id());
-  log.resized_size = std::max(log.resized_size, wire::decode_size_record(response.state().metadata()).size());
+  if (const wire::SizeRecord record = wire::decode_size_record(response.state().metadata());
+      record.size() > log.resized_size) {
+    log.resized_size = record.size();
+    log.resized_log_ids = decode_ids<LogId>(record.log_ids());
+  }
   if (response.state().membership().number() > log.layout.membership().number()) {
     *log.layout.mutable_membership() = response.state().membership();
   }

@@ -16,6 +16,8 @@ struct UnrecordedLog {
   stored::LogLabel label;
   // For the first log of a disk: the size in its wire::SizeRecord, or 0. The label has the initial size.
   uint64_t resized_size = 0;
+  // Likewise, its logs.
+  std::vector<LogId> resized_log_ids;
   std::set<ServerId> holder_ids;
 };
 
@@ -32,6 +34,8 @@ struct LogSearch {
 const stored::Volume& get_labeled_volume(const stored::LogLabel& label);
 VolumeId get_labeled_id(const stored::LogLabel& label);
 LayerId get_labeled_parent_id(const stored::LogLabel& label);
+// Of the layer or the image directly below it.
+VolumeId get_labeled_base_id(const stored::LogLabel& label);
 
 bool is_recorded_log(const Inventory& inventory, LogId log_id);
 

@@ -12,6 +12,7 @@
 #include "controller/storage/image_manager.h"
 #include "controller/storage/placement_monitor.h"
 #include "controller/storage/storage_registry.h"
+#include "controller/storage/unrecorded_readers.h"
 #include "controller/storage/volume_usage.h"
 #include "controller/vm/command_runner.h"
 #include "controller/vm/deleted_log_cleaner.h"
@@ -67,6 +68,7 @@ struct LeadershipTerm {
   HostClient host_client{context};
   LayoutPublisher layout_publisher{context, host_client};
   LogManager logs{context, layout_publisher, [this](LogId log_id) { repair.request_repair(log_id); }};
+  UnrecordedReaders unrecorded_readers{context, logs};
   ImageManager images{context, logs};
   UsageRefresher usage{context};
   LayerWriter layer_writer{context, logs, usage};
@@ -106,7 +108,8 @@ struct LeadershipTerm {
   NameLocks disk_creations;
   NameLocks vm_creations;
   CommandRunner commands{context};
-  LayerCollector layer_collector{context, host_client, logs, layer_copier, groups, sealer, commands};
+  LayerCollector layer_collector{context, host_client, logs,     layer_copier,
+                                 groups,  sealer,      commands, unrecorded_readers};
   DomainStarts domain_starts{context, groups, commands,
                              [this](GroupId group_id) { reconciler.request_reconciliation(group_id); }};
   // The running handlers of API calls and reports.

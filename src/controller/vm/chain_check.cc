@@ -1,5 +1,6 @@
 #include "controller/vm/chain_check.h"
 
+#include "controller/storage/stored_volumes.h"
 #include "protocol/size_record.h"
 
 namespace handoff::controller {
@@ -8,6 +9,11 @@ namespace {
 Task<Result<bool>> has_recorded_contents(const TermContext& context, LogManager& logs, stored::Layer layer) {
   const stored::Volume& volume = layer.volume();
   if (co_await has_tombstone(context, LogId(volume.log_ids(0)))) {
+    co_return false;
+  }
+  // The label of a merged layer names its former parent until the ReplacedChain ends.
+  if (!layer.has_replaced() &&
+      co_await has_unrecorded_parent(context, LogId(volume.log_ids(0)), LayerId(layer.id()))) {
     co_return false;
   }
   // A merge writes only what the child hides, until it has deleted that child.
@@ -33,9 +39,6 @@ UnrecordedChains index_unrecorded_chains(const LogSearch& search) {
       stored::Disk& latest = chains.latest_disks[get_disk_id(disk)];
       latest = disk.volume_generation() > latest.volume_generation() ? disk : latest;
     }
-    if (const LayerId parent_id = get_labeled_parent_id(log.label); parent_id != 0) {
-      chains.child_ids[parent_id] = get_labeled_id(log.label);
-    }
   }
   return chains;
 }
@@ -45,19 +48,9 @@ Result<> check_has_no_later_volume(const UnrecordedChains& chains, const stored:
   if (latest != chains.latest_disks.end() && latest->second.volume_generation() > disk.volume_generation()) {
     return make_error(
         ErrorCode::kFailedPrecondition,
-        "a later snapshot or revert has given disk {0} the volume {1:016x}; save it with 'handoff "
-        "storage export --volume-id {1:016x}', then delete it with 'handoff cluster "
-        "delete-unrecorded --volume-id {1:016x}'",
+        "a later snapshot or revert has given disk {} another volume; --force removes the record, and "
+        "'handoff storage export --volume-id {:016x}' saves the data",
         disk.name(), latest->second.volume().id());
-  }
-  return {};
-}
-
-Result<> check_has_no_unrecorded_child(const UnrecordedChains& chains, LayerId layer_id) {
-  if (const auto child = chains.child_ids.find(layer_id); child != chains.child_ids.end()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the unrecorded volume {:016x} reads the snapshot; export and delete that first",
-                      uint64_t{child->second});
   }
   return {};
 }
@@ -85,8 +78,7 @@ Task<Result<>> check_chain_is_current(const TermContext& context, LogManager& lo
     if (!is_current) {
       co_return make_error(
           ErrorCode::kNotFound,
-          "storage has merged or deleted the layer {:016x}; save what is needed with 'handoff "
-          "storage export --volume-id', and then remove the record with --force",
+          "storage has merged, flattened or deleted the layer {:016x}; --force removes the record",
           layer.id());
     }
   }
@@ -94,16 +86,26 @@ Task<Result<>> check_chain_is_current(const TermContext& context, LogManager& lo
 }
 
 Task<Result<>> check_disk_chain_is_current(const TermContext& context, LogManager& logs, stored::Disk disk) {
+  const auto make_outdated_error = [&](std::string_view cause) {
+    return make_error(ErrorCode::kNotFound,
+                      "{}, and 'handoff storage export --volume-id {:016x}' saves the data of disk {}", cause,
+                      disk.volume().id(), disk.name());
+  };
   if (const VolumeId successor_id = co_await find_successor_id(logs, disk);
       successor_id != 0 && successor_id != disk.next_volume().id()) {
-    co_return make_error(
-        ErrorCode::kNotFound,
-        "a later snapshot has sealed disk {}, and no server that is up has its next volume; save "
-        "it with 'handoff storage export --volume-id {:016x}', and then remove the record with "
-        "--force",
-        disk.name(), disk.volume().id());
+    co_return make_outdated_error(
+        "a later snapshot has sealed the disk, and no server that is up has its next volume; --force removes "
+        "the record");
   }
-  co_return co_await check_chain_is_current(context, logs, LayerId(disk.parent_layer_id()));
+  if (co_await has_unrecorded_parent(context, LogId(disk.volume().log_ids(0)),
+                                     VolumeId(disk.volume().id()))) {
+    co_return make_outdated_error("storage has flattened the disk; --force removes the record");
+  }
+  Result<> chain = co_await check_chain_is_current(context, logs, LayerId(disk.parent_layer_id()));
+  if (!chain && chain.error().code == ErrorCode::kNotFound) {
+    co_return make_outdated_error(chain.error().message);
+  }
+  co_return chain;
 }
 
 void confirm_chain(Inventory& inventory, LayerId layer_id) {

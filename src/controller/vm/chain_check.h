@@ -12,15 +12,11 @@ namespace handoff::controller {
 struct UnrecordedChains {
   // The label with the highest volume_generation, by disk ID.
   std::map<VolumeId, stored::Disk> latest_disks;
-  // The ID of one unrecorded volume above each layer.
-  std::map<LayerId, VolumeId> child_ids;
 };
 
 UnrecordedChains index_unrecorded_chains(const LogSearch& search);
 // Fails if an unrecorded volume has replaced that of `disk`.
 Result<> check_has_no_later_volume(const UnrecordedChains& chains, const stored::Disk& disk);
-// The deletion of the layer's snapshot would destroy that child.
-Result<> check_has_no_unrecorded_child(const UnrecordedChains& chains, LayerId layer_id);
 
 // Returns the volume to which storage shows that the disk has switched, or 0.
 Task<VolumeId> find_successor_id(LogManager& logs, stored::Disk disk);

@@ -27,7 +27,7 @@ Result<> check_is_not_pinned(const Layer& layer) {
 
 LayerCollector::LayerCollector(const TermContext& context, HostClient& host_client, LogManager& logs,
                                LayerCopier& copier, GroupManager& groups, DiskSealer& sealer,
-                               const CommandRunner& commands)
+                               const CommandRunner& commands, UnrecordedReaders& unrecorded_readers)
     : context_(context),
       inventory_(context.inventory),
       host_client_(host_client),
@@ -36,6 +36,7 @@ LayerCollector::LayerCollector(const TermContext& context, HostClient& host_clie
       groups_(groups),
       sealer_(sealer),
       commands_(commands),
+      unrecorded_readers_(unrecorded_readers),
       merges_("layer merge", kMaxConcurrentMergeCount, 30s,
               std::bind_front(&LayerCollector::merge_layer, this)),
       steps_("layer maintenance", kMaxConcurrentStepCount, 2s,
@@ -59,6 +60,12 @@ Task<Result<>> LayerCollector::process_layer(LayerId layer_id) {
   }
   const Layer& layer = entry->second;
   const LayerReferences& references = inventory_.get_references(layer_id);
+  // The steps of a confirmed layer change or delete data, unless they only complete its seal.
+  if (!layer.record.needs_confirmation() &&
+      (references.is_empty() || layer.record.has_replaced() ||
+       (references.snapshot_name.empty() && !layer.record.is_sealing()))) {
+    CO_RETURN_IF_ERROR(unrecorded_readers_.check_layer_is_unread(layer_id));
+  }
   if (references.is_empty()) {
     CO_RETURN_IF_ERROR(check_is_not_pinned(layer));
     delete_layer(layer);
@@ -80,6 +87,11 @@ Task<Result<>> LayerCollector::process_layer(LayerId layer_id) {
 
 void LayerCollector::delete_layer(const Layer& layer) {
   const auto batch = inventory_.begin_batch();
+  // A merge that the catalog has lost may have put another layer in these logs.
+  if (layer.record.needs_confirmation()) {
+    logs_.forget_logs(layer.record.volume().log_ids());
+    logs_.forget_logs(layer.record.replaced().log_ids());
+  }
   logs_.delete_volume(layer.record.volume());
   logs_.delete_log(LogId(layer.record.writer_log_id()));
   for (const LogId log_id : decode_ids<LogId>(layer.record.replaced().log_ids())) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/storage/layer_copier.h"
+#include "controller/storage/unrecorded_readers.h"
 #include "controller/vm/command_runner.h"
 #include "controller/vm/disk_sealer.h"
 
@@ -12,7 +13,8 @@ namespace handoff::controller {
 class LayerCollector {
  public:
   LayerCollector(const TermContext& context, HostClient& host_client, LogManager& logs, LayerCopier& copier,
-                 GroupManager& groups, DiskSealer& sealer, const CommandRunner& commands);
+                 GroupManager& groups, DiskSealer& sealer, const CommandRunner& commands,
+                 UnrecordedReaders& unrecorded_readers);
   ~LayerCollector() { inventory_.set_layer_observer(nullptr); }
 
  private:
@@ -35,6 +37,7 @@ class LayerCollector {
   GroupManager& groups_;
   DiskSealer& sealer_;
   const CommandRunner& commands_;
+  UnrecordedReaders& unrecorded_readers_;
   // For each layer with a ReplacedChain, the disks whose hosts no longer read that.
   std::map<LayerId, std::set<std::string>> updated_disk_names_;
   // By the ID of the parent. A merge can take hours, so it delays no other step.

@@ -105,6 +105,7 @@ TEST_F(HiddenOwnershipLogTest, DiskStaysInItsStoppedVmIfTheBackupLacksTheServers
 }
 
 TEST_F(HiddenOwnershipLogTest, DiskGetsNoSecondOwnerAfterTheCatalogHasLostItsVm) {
+  const uint64_t group_id = call<v1::Disk>("GetDisk", "name: 'root'").layout().group_id();
   std::vector<Node*> hidden_nodes{&hosts[0].get_node()};
   for (const size_t index : successor_indexes) {
     hidden_nodes.push_back(&storage.get_node(index));
@@ -122,7 +123,7 @@ TEST_F(HiddenOwnershipLogTest, DiskGetsNoSecondOwnerAfterTheCatalogHasLostItsVm)
   EXPECT_FALSE(try_call("AttachDisk", attach_request));
   EXPECT_EQ(guests.running_guests.count("web"), 1);
 
-  call("DeleteUnrecorded", "all: true");
+  call("DeleteUnrecorded", fmt::format("id: {}", group_id));
   EXPECT_THAT(guests.running_guests, testing::IsEmpty());
   EXPECT_EQ(confirm_records(), "");
   EXPECT_OK(try_call("AttachDisk", attach_request));

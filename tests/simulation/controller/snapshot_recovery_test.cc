@@ -120,8 +120,10 @@ TEST_F(SnapshotRecoveryTest, RecordFromBeforeASnapshotIsRefusedAndTheDiskIsExpor
   detach_disk("d");
   const std::string request = format_volume_request("d");
   ASSERT_NO_FATAL_FAILURE(lose_catalog(backup));
-  EXPECT_THAT(confirm_records(), HasSubstr("a later snapshot or revert has given disk d the volume"));
-  EXPECT_EQ(call<v1::RecordConfirmation>("ConfirmRecords", "name: 'd' force: true").refused_count(), 1);
+  EXPECT_THAT(confirm_records(), HasSubstr("a later snapshot or revert has given disk d another volume"));
+  EXPECT_EQ(export_contents(request), "ab.cde....c");
+  EXPECT_EQ(call<v1::RecordConfirmation>("ConfirmRecords", "name: 'd' force: true").removed_count(), 1);
+  simulation.run_for(1min);
   EXPECT_EQ(export_contents(request), "ab.cde....c");
   EXPECT_EQ(export_snapshot("s1"), "aaa");
 }
@@ -144,19 +146,23 @@ TEST_F(SnapshotRecoveryTest, SnapshotThatALostMergeHasChangedIsNotConfirmed) {
         1);
   }
   EXPECT_TRUE(wait_for_layer_count(0));
+  EXPECT_EQ(export_contents(request), "ab.c");
 }
 
-TEST_F(SnapshotRecoveryTest, UnrecordedCloneKeepsItsSnapshotUnconfirmed) {
+TEST_F(SnapshotRecoveryTest, UnrecordedCloneKeepsTheLayerOfItsDeletedSnapshot) {
   const Backup backup = create_settled_backup();
   add_clone("c", "s1");
   write_contents("c", "c");
   detach_disk("c");
   const std::string request = format_volume_request("c");
   ASSERT_NO_FATAL_FAILURE(lose_catalog(backup));
-  EXPECT_THAT(confirm_records(), HasSubstr("reads the snapshot"));
+  EXPECT_EQ(confirm_records(), "");
+  create_snapshot("s2", "d");
+  delete_snapshot("s1");
+  simulation.run_for(1min);
   EXPECT_EQ(export_contents(request), "caa");
   call("DeleteUnrecorded", "all: true");
-  EXPECT_EQ(confirm_records(), "");
+  EXPECT_TRUE(wait_for_layer_count(1));
   EXPECT_EQ(read_contents("d"), "ab");
 }
 
