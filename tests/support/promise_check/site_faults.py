@@ -44,10 +44,11 @@ class SiteFaultInjector(FaultInjector):
         def follow_status():
             if time.monotonic() > deadline:
                 status = self.cluster.run_text("cluster", "status", exit_code=None).stdout
-                for name in set(re.findall(r"run 'handoff storage declare-lost (\S+) --accept-data-loss'", status)):
+                for name in set(re.findall(r"declare-lost (\S+) --accept-data-loss'", status)):
                     log_event(self.cluster, f"declare-lost {name} after {status}")
                     self.counts["declare_lost"] += 1
-                    self.cluster.run_json("storage", "declare-lost", name, "--accept-data-loss", exit_code=None)
+                    self.cluster.run_json("storage", "declare-lost", name, "--accept-data-loss",
+                                          exit_code=None)
 
         self.during_repairs = follow_status
         super().wait_for_repairs()
