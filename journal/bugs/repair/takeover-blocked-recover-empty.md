@@ -8,7 +8,8 @@
 
 **Fix.** A log also needs a recovery if all of its most advanced replicas mix in newer sectors, and a second survey shows that none has advanced.
 
-The first attempt read only the replica's `is_partly_copied`. It passed the simulation and failed on real processes, so it now also looks for versions beyond the replica's position.
+The first attempt read only the replica's `is_partly_copied`. It failed on real processes, so it now also looks for versions beyond the replica's position.
+The first simulation test passed without any fix, because its copy ran long enough for a witness to expose the rollback.
 
 **Cost.** `storage recover` makes one more request for each healthy log. `cluster status` still counts such a log as healthy.
 

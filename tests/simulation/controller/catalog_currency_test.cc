@@ -104,9 +104,10 @@ TEST_F(PartialCopyTest, RecoveryListsALogWhoseMembersAreAllPartlyCopied) {
   }
   set_device_bandwidth(2, 4 * kMiB);
   storage.restart_server(2);
-  for (int index = 0; index < 12; ++index) {
+  // The copied pages become durable within 2 s, and the witnesses of the rollback only after 5 s.
+  for (int index = 0; index < 40; ++index) {
     ASSERT_OK(write_disk(owner, 0, std::string(kBlockSize, 'b')));
-    simulation.run_for(1s);
+    simulation.run_for(100ms);
   }
   hosts[0].get_node().cut_power();
   for (const size_t index : {0, 1, 2}) {
@@ -119,6 +120,7 @@ TEST_F(PartialCopyTest, RecoveryListsALogWhoseMembersAreAllPartlyCopied) {
   std::ranges::for_each(controllers.get_nodes(), &Node::restart);
   restart_servers({0, 1, 2});
   simulation.run_for(30s);
+  ASSERT_EQ(get_health().unavailable_log_count(), 0);
   const std::string takeover = "name: 'large' host: 'host-1' mode: ATTACH_MODE_TAKEOVER";
   ASSERT_FALSE(try_call("AttachDisk", takeover));
 
