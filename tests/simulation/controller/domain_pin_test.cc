@@ -25,6 +25,7 @@ class DomainPinTest : public OwnershipTest {
 TEST_F(DomainPinTest, VmSnapshotIsRefusedDuringAChange) {
   EXPECT_OK(try_call("CreateSnapshot", "name: 'before' vm: 'linux'"));
   start_change();
+  simulation.run_for(100ms);
   EXPECT_ERROR(try_call("CreateSnapshot", "name: 'during' vm: 'linux'"), ErrorCode::kFailedPrecondition);
   EXPECT_OK(try_call("CreateSnapshot", "name: 'single' disk: 'data'"));
 }
