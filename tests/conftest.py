@@ -43,6 +43,17 @@ def apply_seed(request, monkeypatch):
     print(f"HANDOFF_SEED={get_seed()} threshold_seed={threshold_seed}")
 
 
+@pytest.fixture(autouse=True)
+def check_sanitizer_reports(tmp_path_factory, monkeypatch):
+    """Fails the test if a program of a sanitizer build has reported an error, also one that was restarted."""
+    directory = tmp_path_factory.mktemp("sanitizer")
+    for name in ("ASAN_OPTIONS", "UBSAN_OPTIONS"):
+        monkeypatch.setenv(name, f"log_path={directory}/report:detect_leaks=0:print_stacktrace=1")
+    yield
+    reports = [path.read_text(errors="replace") for path in directory.iterdir()]
+    assert not reports, "\n".join(reports)
+
+
 @pytest.fixture
 def make_cluster(request, tmp_path):
     """A factory of clusters that are not yet started. They are destroyed after the test."""
