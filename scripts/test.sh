@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Installs missing packages, builds, lints and tests.
-# Usage: scripts/test.sh [STAGE...]    Stages: unit seeds integration model lint asan tsan fuzz. The default is all.
+# Usage: scripts/test.sh [STAGE...]    Stages: unit seeds integration model lint asan asan-integration tsan fuzz.
+# The default is all.
 set -euo pipefail
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
@@ -10,6 +11,14 @@ seed=${HANDOFF_SEED:-1}
 threaded_tests=(cache_test daemon_test uring_test)
 # The simulated bounds whose tests have one seed each.
 bound_suites='FlushStorm|Forwarding|DeviceSharing|DeviceChange|Throttle|Convergence|MemoryStream|ServerFailure'
+
+# The real-process tests that also run with the programs of the AddressSanitizer build.
+sanitized_tests=(tests/integration/libvirt tests/integration/*/test_{snapshot*,*restart*}.py)
+
+# Runs pytest with the programs in the directory $1. Each test starts a cluster, so a worker gets 3 cores.
+run_pytest() {
+  HANDOFF_BUILD_DIR=$PWD/$1 /usr/bin/python3 -m pytest -q -n "$((($(nproc) + 2) / 3))" --durations=15 "${@:2}"
+}
 
 run_ctest() {
   ctest --parallel "$(nproc)" --output-on-failure --no-tests=error --progress --test-dir "$@"
@@ -45,8 +54,11 @@ run_stages() {
         scripts/test-seeds.sh "$((seed + 2))" "$((seed + 4))" ctest --parallel "$(nproc)" --output-on-failure \
           --no-tests=error --test-dir build --tests-regex "($bound_suites)Test"
         ;;
-      # Each test starts a cluster, so a worker gets 4 cores.
-      integration) HANDOFF_BUILD_DIR=$PWD/build /usr/bin/python3 -m pytest -q -n "$((($(nproc) + 3) / 4))" tests ;;
+      integration) run_pytest build tests ;;
+      asan-integration)
+        build_with_asan programs
+        run_pytest build-asan -m 'not known_bug' "${sanitized_tests[@]}"
+        ;;
       model) specs/check.py ;;
       lint)
         build_with_asan all
@@ -105,7 +117,7 @@ run_all_stages() {
   wait_for_idle_stages "$model_id" model || status=$?
   wait_for_idle_stages "$sanitizer_id" sanitizer-builds || status=$?
   ((status == 0)) || exit "$status"
-  run_stages asan-unit tsan fuzz
+  run_stages asan-integration asan-unit tsan fuzz
 }
 
 install_packages scripts/packages.txt scripts/test-packages.txt
