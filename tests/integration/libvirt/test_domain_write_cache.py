@@ -4,7 +4,10 @@ import json
 
 import pytest
 
+from harness.domain import format_handoff_disk, start_libvirt_cluster, start_minimal_domain
 from harness.polling import wait_until
+from harness.programs import run_program
+from harness.qemu import LONG_PAUSE_DEADLINE
 from harness.virsh_migration import VirshGuest, start_virsh_cluster
 
 # Where a legacy driver with MSI-X finds the writeback byte of a virtio-blk device.
@@ -66,3 +69,33 @@ def test_a_migration_aborts_if_the_guest_turns_a_cache_off_meanwhile(make_cluste
     guest.assert_runs_on_source()
     migrate_with_handoff(guest)
     assert list_write_cache_modes(guest) == [False, True]
+
+
+@pytest.mark.parametrize("image_format", ["raw", "qcow2"])
+def test_a_sata_disk_writes_through_its_export_or_does_not_migrate(make_cluster, make_libvirtd, tmp_path,
+                                                                   image_format):
+    """QEMU turns the cache of such a disk on when it loads the guest."""
+    libvirtds = [make_libvirtd(f"host-{index}").start() for index in (0, 1)]
+    cluster = start_libvirt_cluster(make_cluster(), libvirtds, "--host-option", "max-dirty-age=10m")
+    run_program("qemu-img", "create", "-f", image_format, tmp_path / "image", "8M")
+    cluster.import_image("empty", (tmp_path / "image").read_bytes().ljust(8 << 20, b"\0"))
+    cluster.run_json("disk", "create", "root", "--size", "16M", "--base", "empty")
+    device = format_handoff_disk("root", "sda").replace("<target ", "<target bus='sata' ").replace(
+        "type='raw' cache='none'", f"type='{image_format}' cache='directsync'")
+    start_minimal_domain(cluster, tmp_path, device, firmware="")
+    wait_until(lambda: "rd_operations=0" not in libvirtds[0].run_virsh(
+        "qemu-monitor-command", "minimal", "--hmp", "info blockstats").stdout, "the BIOS has read the disk")
+    migration = cluster.run_json("vm", "migrate", "minimal", "--to", "host-1", "--pause-deadline",
+                                 LONG_PAUSE_DEADLINE, exit_code=None)
+    if image_format == "qcow2":
+        assert "would turn on the write cache of sata0-0-0" in migration["reason"]
+        return
+    assert migration["outcome"] == "completed"
+    libvirtds[1].run_virsh("qemu-monitor-command", "minimal", "--hmp",
+                           'qemu-io -d sata0-0-0 "write -P 7 0 4k"')
+    cluster.kill_nodes("host-1")
+    wait_until(lambda: (vm := cluster.run_json("vm", "show", "minimal"))["state"] == "running"
+               and vm["host"] == "host-0", "the VM has restarted")
+    cluster.run_json("vm", "stop", "minimal")
+    cluster.run_json("disk", "export", "root", tmp_path / "export")
+    assert (tmp_path / "export").read_bytes()[:4096] == b"\7" * 4096

@@ -9,6 +9,7 @@
 #include "host/hypervisor/qemu/transfer/memory_transfer.h"
 #include "host/hypervisor/qemu/transfer/response_probe.h"
 #include "host/hypervisor/qemu/transfer/resume_gate.h"
+#include "host/hypervisor/qemu/write_cache.h"
 
 namespace handoff::qemu {
 
@@ -106,7 +107,7 @@ class QemuVm : public hypervisor::VirtualMachine {
 
   // In qemu_vm_incoming.cc.
   Task<Result<>> check_loaded_guest(const GuestState& state);
-  Result<> check_initial_write_caches(const GuestState& state) const;
+  Result<> apply_write_through_levels(const GuestState& state);
   Task<> restore_write_caches();
   Task<Result<>> resume_incoming();
 
@@ -192,7 +193,7 @@ class QemuVm : public hypervisor::VirtualMachine {
   // The disks of an external migration whose write caches are still to be turned off.
   std::vector<std::string> pending_write_through_disks_;
   // Of an incoming domain: the disks that QEMU has started with the write cache off.
-  std::vector<std::string> initial_write_through_disks_;
+  std::map<std::string, WriteThroughLevel> write_through_levels_;
   Future<bool> shutdown_started_;
   // From a power-off until a reset.
   bool is_powered_off_ = false;

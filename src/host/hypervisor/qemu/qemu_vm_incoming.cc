@@ -14,7 +14,7 @@ Task<Result<>> QemuVm::initialize_incoming() {
   CO_RETURN_IF_ERROR(co_await initialize_process());
   co_await response_probe_.find_network_devices();
   if (config_.spec.qemu().has_domain()) {
-    CO_ASSIGN_OR_RETURN(initial_write_through_disks_, co_await list_write_through_disks(monitor_));
+    CO_ASSIGN_OR_RETURN(write_through_levels_, co_await query_write_through_levels(monitor_));
   }
   if (config_.external_start) {
     CO_ASSIGN_OR_RETURN(const bool is_postcopy, co_await query_capability(monitor_, "postcopy-ram"));
@@ -58,7 +58,7 @@ Task<Result<>> QemuVm::load_state(std::string state) {
   process_->raise_priority();
   load_guest_state(guest);
   if (config_.spec.qemu().has_domain()) {
-    CO_RETURN_IF_ERROR(check_initial_write_caches(guest));
+    CO_RETURN_IF_ERROR(apply_write_through_levels(guest));
   } else {
     pending_write_through_disks_.assign(guest.write_through_disks().begin(),
                                         guest.write_through_disks().end());
@@ -100,18 +100,27 @@ Task<Result<>> QemuVm::check_loaded_guest(const GuestState& state) {
   co_return {};
 }
 
-// Write-through exports would be no substitute: with the device's cache on, QEMU keeps the metadata of a
-// qcow2 image in memory, and a domain can get such an image at any time.
-Result<> QemuVm::check_initial_write_caches(const GuestState& state) const {
+// Write-through exports are the last resort: with the device's cache on, QEMU keeps the metadata of a qcow2
+// image in memory, and a domain can get such an image at any time.
+Result<> QemuVm::apply_write_through_levels(const GuestState& state) {
   for (const std::string& node_name : state.write_through_disks()) {
-    if (std::ranges::count(initial_write_through_disks_, node_name) == 0) {
+    const auto level = write_through_levels_.find(node_name);
+    if (level == write_through_levels_.end()) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "the write cache of {} is off, which the source did not report at the start of the "
                         "migration; repeat the "
                         "migration, after an upgrade of the source's handoff-host if that is older",
                         get_device_id(node_name));
     }
+    if (level->second == WriteThroughLevel::kNone) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "QEMU would turn on the write cache of {}, and the guest would not flush its image; "
+                        "turn the cache on in the guest, or use a raw image or the bus virtio or scsi",
+                        get_device_id(node_name));
+    }
+    has_write_through_exports_ |= level->second == WriteThroughLevel::kExport;
   }
+  config_.set_write_through(has_write_through_exports_);
   return {};
 }
 

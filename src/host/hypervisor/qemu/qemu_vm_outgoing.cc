@@ -52,7 +52,7 @@ Task<Result<>> QemuVm::prepare_handoff(wire::VmSpec& /*spec*/) {
   co_return {};
 }
 
-// A guest that version 0.3.0 has given write-through exports has lost the mode of unknown disks.
+// A guest with write-through exports has lost the mode of unknown disks.
 Task<Result<>> QemuVm::add_write_cache_modes(std::string& live_xml) {
   CO_ASSIGN_OR_RETURN(const auto devices,
                       co_await list_write_through_devices(monitor_, has_write_through_exports_));

@@ -20,6 +20,7 @@ struct Disk {
   // The QOM path of the PCI device, or empty unless the disk is a virtio-blk device.
   std::string device_path;
   bool is_write_through = false;
+  std::string driver;
 };
 
 std::vector<Disk> parse_disks(const Json& blocks) {
@@ -34,7 +35,8 @@ std::vector<Disk> parse_disks(const Json& blocks) {
     const bool has_id = !path.starts_with('/') || path.starts_with("/machine/peripheral/");
     if (!path.empty() && (is_virtio || has_id) && !block.value("/inserted/ro"_json_pointer, true)) {
       disks.push_back({has_id ? path : get_string(block, "/inserted/node-name"), is_virtio ? path : "",
-                       !block.value("/inserted/cache/writeback"_json_pointer, true)});
+                       !block.value("/inserted/cache/writeback"_json_pointer, true),
+                       get_string(block, "/inserted/drv")});
     }
   }
   return disks;
@@ -143,6 +145,24 @@ Task<Result<std::vector<WriteThroughDevice>>> list_write_through_devices(QmpClie
     }
   }
   co_return devices;
+}
+
+Task<Result<std::map<std::string, WriteThroughLevel>>> query_write_through_levels(QmpClient& monitor) {
+  CO_ASSIGN_OR_RETURN(const std::vector<Disk> disks, co_await list_disks(monitor));
+  std::map<std::string, WriteThroughLevel> levels;
+  for (const Disk& disk : disks) {
+    if (!disk.is_write_through) {
+      continue;
+    }
+    const Json property{{"path", "/machine/peripheral/" + get_device_id(disk.node_name)},
+                        {"property", "type"}};
+    CO_ASSIGN_OR_RETURN(const Json type, co_await monitor.execute_command("qom-get", property));
+    const bool has_no_metadata = disk.driver == "raw" || disk.driver == "nbd" || disk.driver == "luks";
+    const WriteThroughLevel ide_level =
+        has_no_metadata ? WriteThroughLevel::kExport : WriteThroughLevel::kNone;
+    levels[disk.node_name] = type == "ide-hd" ? ide_level : WriteThroughLevel::kDevice;
+  }
+  co_return levels;
 }
 
 Task<Result<>> disable_write_caches(QmpClient& monitor, std::vector<std::string> node_names) {

@@ -23,6 +23,12 @@ Task<std::vector<std::string>> list_configured_write_through_disks(QmpClient& mo
 Task<Result<std::vector<WriteThroughDevice>>> list_write_through_devices(QmpClient& monitor,
                                                                          bool includes_all);
 
+// What makes the writes of a disk durable after its QEMU has loaded a guest. QEMU then turns the cache of an
+// IDE or SATA disk on, so only the exports can, and only for a format without metadata in memory.
+enum class WriteThroughLevel { kDevice, kExport, kNone };
+// For a QEMU that has not loaded its guest yet. It has the node name of each disk whose write cache is off.
+Task<Result<std::map<std::string, WriteThroughLevel>>> query_write_through_levels(QmpClient& monitor);
+
 // Turns off the write caches of node_names, and fails unless QEMU then reports them as off.
 Task<Result<>> disable_write_caches(QmpClient& monitor, std::vector<std::string> node_names);
 
