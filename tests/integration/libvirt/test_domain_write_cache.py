@@ -71,31 +71,53 @@ def test_a_migration_aborts_if_the_guest_turns_a_cache_off_meanwhile(make_cluste
     assert list_write_cache_modes(guest) == [False, True]
 
 
-@pytest.mark.parametrize("image_format", ["raw", "qcow2"])
-def test_a_sata_disk_writes_through_its_export_or_does_not_migrate(make_cluster, make_libvirtd, tmp_path,
-                                                                   image_format):
-    """QEMU turns the cache of such a disk on when it loads the guest."""
+def migrate_sata_domain(make_cluster, make_libvirtd, directory, image_format):
+    """Returns the cluster and the migration. QEMU turns such a disk's cache on when it loads the guest."""
     libvirtds = [make_libvirtd(f"host-{index}").start() for index in (0, 1)]
     cluster = start_libvirt_cluster(make_cluster(), libvirtds, "--host-option", "max-dirty-age=10m")
-    run_program("qemu-img", "create", "-f", image_format, tmp_path / "image", "8M")
-    cluster.import_image("empty", (tmp_path / "image").read_bytes().ljust(8 << 20, b"\0"))
+    run_program("qemu-img", "create", "-f", image_format, directory / "image", "8M")
+    cluster.import_image("empty", (directory / "image").read_bytes().ljust(8 << 20, b"\0"))
     cluster.run_json("disk", "create", "root", "--size", "16M", "--base", "empty")
     device = format_handoff_disk("root", "sda").replace("<target ", "<target bus='sata' ").replace(
         "type='raw' cache='none'", f"type='{image_format}' cache='directsync'")
-    start_minimal_domain(cluster, tmp_path, device, firmware="")
+    start_minimal_domain(cluster, directory, device, firmware="")
     wait_until(lambda: "rd_operations=0" not in libvirtds[0].run_virsh(
         "qemu-monitor-command", "minimal", "--hmp", "info blockstats").stdout, "the BIOS has read the disk")
-    migration = cluster.run_json("vm", "migrate", "minimal", "--to", "host-1", "--pause-deadline",
-                                 LONG_PAUSE_DEADLINE, exit_code=None)
-    if image_format == "qcow2":
-        assert "would turn on the write cache of sata0-0-0" in migration["reason"]
-        return
+    return cluster, cluster.run_json("vm", "migrate", "minimal", "--to", "host-1", "--pause-deadline",
+                                     LONG_PAUSE_DEADLINE, exit_code=None)
+
+
+def write_sata_disk(cluster):
+    cluster.libvirtds["host-1"].run_virsh("qemu-monitor-command", "minimal", "--hmp",
+                                          'qemu-io -d sata0-0-0 "write -P 7 0 4k"')
+
+
+def test_a_sata_disk_with_qcow2_does_not_migrate(make_cluster, make_libvirtd, tmp_path):
+    _, migration = migrate_sata_domain(make_cluster, make_libvirtd, tmp_path, "qcow2")
+    assert "would turn on the write cache of sata0-0-0" in migration["reason"]
+
+
+def test_a_raw_sata_disk_writes_through_its_export(make_cluster, make_libvirtd, tmp_path):
+    cluster, migration = migrate_sata_domain(make_cluster, make_libvirtd, tmp_path, "raw")
     assert migration["outcome"] == "completed"
-    libvirtds[1].run_virsh("qemu-monitor-command", "minimal", "--hmp",
-                           'qemu-io -d sata0-0-0 "write -P 7 0 4k"')
+    write_sata_disk(cluster)
     cluster.kill_nodes("host-1")
     wait_until(lambda: (vm := cluster.run_json("vm", "show", "minimal"))["state"] == "running"
                and vm["host"] == "host-0", "the VM has restarted")
     cluster.run_json("vm", "stop", "minimal")
     cluster.run_json("disk", "export", "root", tmp_path / "export")
     assert (tmp_path / "export").read_bytes()[:4096] == b"\7" * 4096
+
+
+@pytest.mark.known_bug("write_through_lost_on_later_overlay", "the overlay lacks an acknowledged write")
+def test_a_later_overlay_of_a_sata_disk_gets_each_write(make_cluster, make_libvirtd, tmp_path):
+    cluster, migration = migrate_sata_domain(make_cluster, make_libvirtd, tmp_path, "raw")
+    assert migration["outcome"] == "completed"
+    path = tmp_path / "overlay.qcow2"
+    cluster.libvirtds["host-1"].run_virsh("snapshot-create-as", "minimal", "--disk-only", "--no-metadata",
+                                          f"--diskspec=sda,file={path}")
+    write_sata_disk(cluster)
+    # A crash leaves the file as it is now.
+    image = json.dumps({"driver": "qcow2", "file": {"filename": str(path)}, "backing": None})
+    read = run_program("qemu-io", "-r", "-U", "-c", "read -P 7 0 4k", f"json:{image}", exit_code=None)
+    assert "Pattern verification failed" not in read.stdout, "the overlay lacks an acknowledged write"
