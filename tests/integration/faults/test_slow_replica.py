@@ -90,7 +90,7 @@ def test_a_large_flush_is_not_forwarded_through_a_slow_link(make_cluster):
 
 @pytest.mark.known_bug("slow_link_server_paces_drain", "the drain waits for the slow link")
 def test_the_writeback_of_a_drain_outruns_a_server_with_a_slow_link(make_cluster):
-    for _ in range(10):
+    for _ in range(25):
         cluster = make_cluster().start(*NO_BUSY_POLLING, "--host-option=max-dirty-age=10m",
                                        "--node-option=storage-0:link-bandwidth=6MiB/s")
         for name in ("web", "db"):

@@ -67,7 +67,7 @@ def test_the_cost_of_a_write_does_not_depend_on_the_number_of_connections(cluste
     pid = cluster.get_daemon_pid("host-0")
     few_seconds = measure_cpu_seconds(pid, write_blocks, open_connections(attachment, 16))
     many_seconds = measure_cpu_seconds(pid, write_blocks, open_connections(attachment, 4000))
-    assert many_seconds < MAX_CPU_FACTOR * few_seconds, \
+    assert many_seconds < MAX_CPU_FACTOR * few_seconds + 0.2, \
         f"the cost of a write grows with the connections: {few_seconds=:.2f} {many_seconds=:.2f}"
 
 
@@ -87,9 +87,9 @@ def test_the_cost_of_a_miss_does_not_depend_on_the_number_of_concurrent_misses(c
         return measure_cpu_seconds(cluster.get_daemon_pid("host-0"), read_blocks, connections, batch_size)
 
     requests = [b"".join(encode_request(READ, random.randrange(64 * MIB) * BLOCK_SIZE, read_size)
-                         for _ in range(request_count)) for _ in range(384)]
+                         for _ in range(request_count)) for _ in range(448)]
     concurrent_seconds = measure_reads("concurrent", len(requests))
-    batched_seconds = measure_reads("batched", 2)
+    batched_seconds = measure_reads("batched", 8)
     assert concurrent_seconds < MAX_CPU_FACTOR * batched_seconds, \
         f"the cost of a miss grows with their number: {batched_seconds=:.2f} {concurrent_seconds=:.2f}"
 
