@@ -5,6 +5,7 @@
 
 #include "base/common/log_thread.h"
 #include "base/common/names.h"
+#include "base/config/document.h"
 #include "base/daemon/daemon.h"
 #include "base/io/race.h"
 #include "base/process/proc_files.h"
@@ -156,6 +157,27 @@ Result<> retain_listeners(const HostOptions& options, size_t shard_count) {
   return {};
 }
 
+// With a wrong URI, the daemon could neither continue a domain nor pause it for the reload that corrects it.
+Result<> check_libvirt_uri(const CleanStop& clean_stop, const std::string& uri) {
+  constexpr char kName[] = "libvirt-uri";
+  uring::DescriptorStore& store = uring::DescriptorStore::get_instance();
+  const auto has_domain = [](const SuspendedGroup& group) {
+    return group.definition().vm().qemu().has_domain();
+  };
+  const uring::SharedDescriptor file = store.claim_descriptor(kName);
+  if (!file || std::ranges::none_of(clean_stop.groups(), has_domain)) {
+    return store.add_file(kName, uri);
+  }
+  ASSIGN_OR_RETURN(const std::string previous_uri, config::read_text_file(uring::get_descriptor_path(*file)));
+  if (uri != previous_uri) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "a reload cannot change libvirt_uri from {} to {} while the host has adopted domains; "
+                      "drain or restart the host instead",
+                      quote_text(previous_uri), quote_text(uri));
+  }
+  return {};
+}
+
 // Destructors would end the guests and discard the dirty data that the launcher keeps for its next daemon.
 void exit_if_successor_failed(const launcher::LauncherClient& launcher, const Result<>& result) {
   if (!result && launcher.is_successor()) {
@@ -284,6 +306,7 @@ Task<Result<>> run_host(daemon::Context& context, const launcher::LauncherClient
   }
   CO_RETURN_IF_ERROR(
       check_client_settings(clean_stop, get_client_settings(options, context.get_runtimes().size())));
+  CO_RETURN_IF_ERROR(check_libvirt_uri(clean_stop, driver_options.qemu.libvirt_uri));
   CO_RETURN_IF_ERROR(retain_listeners(options, context.get_runtimes().size()));
   Result<> prepared = drivers.remove_orphaned_vms(clean_stop);
   if (prepared) {

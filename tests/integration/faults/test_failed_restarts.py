@@ -230,3 +230,22 @@ def test_a_stopped_guest_that_cannot_be_adopted_is_killed_after_its_takeover(mak
         os.kill(host["daemon_pid"], signal.SIGKILL)
         os.kill(host["pid"], signal.SIGCONT)
         wait_until(lambda: process not in list_qemu_processes(cluster), "the old guest is killed")
+
+
+def test_a_reload_with_another_libvirt_uri_fails_and_leaves_the_domain_running(
+        make_cluster, make_libvirtd, scratch_directory, config_path):
+    libvirtd = make_libvirtd("host-0").start()
+    cluster = start_libvirt_cluster(make_cluster(), [libvirtd])
+    cluster.expected_crash_exit_codes.add(1)
+    config_path.write_text(f'libvirt_uri = "{libvirtd.uri}"')
+    cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
+    cluster.start("--node-option", "host-0:libvirt-uri=", "--host-option", f"config={config_path}")
+    guest = DomainGuest.start_on_file(cluster, scratch_directory)
+    guest.adopt()
+    guest.move_file_into_handoff()
+    pids = libvirtd.list_qemu_pids()
+    config_path.write_text("")
+    reload_daemon(cluster.get_nodes()["host-0"]["pid"], exit_code=1)
+    assert "a reload cannot change libvirt_uri" in read_host_log(cluster)
+    guest.wait_for_progress()
+    assert libvirtd.list_qemu_pids() == pids
