@@ -114,7 +114,8 @@ TEST_P(FleetMutationTest, OracleDetectsTheRemovedGuard) {
     RunConfig config = generate_config_with_faults(seed, GetParam().fault_names);
     // Their violations do not concern these guards.
     config.command_operator.reset();
-    config.has_snapshots = false;
+    config.has_snapshots = config.has_resizes = false;
+    config.disk_operator.reset();
     config.max_concurrent_fault_count = 3;
     return config;
   }));

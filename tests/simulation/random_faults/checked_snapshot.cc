@@ -10,8 +10,8 @@ Task<Result<>> CheckedSnapshot::create_snapshot() {
   boot_count_ = vm_.get_boot_count();
   bounds_.earliest = DiskOracle::generate_instant();
   for (size_t disk_index = 0; disk_index < vm_.disks.size(); ++disk_index) {
-    for (size_t index = 0; index < vm_.options.logs_per_disk; ++index) {
-      regions_.push_back({disk_index, vm_.disks[disk_index].begin_snapshot(vm_.get_region(index))});
+    for (const ByteRange range : vm_.list_regions(disk_index)) {
+      regions_.push_back({disk_index, vm_.disks[disk_index].begin_snapshot(range)});
     }
   }
   v1::CreateSnapshotRequest request;
@@ -31,7 +31,7 @@ Task<Result<>> CheckedSnapshot::create_snapshot() {
 Task<Result<std::string>> CheckedSnapshot::export_region(const Region& region) {
   const ByteRange range = region.request.range;
   v1::ExportVolumeRequest request;
-  request.set_snapshot(name_ + "/" + Fleet::get_disk_name(vm_, region.disk_index));
+  request.set_snapshot(get_reference(region.disk_index));
   auto& requested = *request.add_ranges();
   requested.set_offset(range.offset);
   requested.set_length(range.length);
@@ -68,6 +68,21 @@ Task<Result<>> CheckedSnapshot::check_contents() {
     vm_.report_violation(fmt::format("snapshot {} has changed", name_));
   }
   co_return vm_.get_verdict();
+}
+
+std::string CheckedSnapshot::get_reference(size_t disk_index) const {
+  return name_ + "/" + Fleet::get_disk_name(vm_, disk_index);
+}
+
+void CheckedSnapshot::record_restore(size_t disk_index, VmOracle& target) const {
+  DiskOracle& disk = target.disks.at(disk_index);
+  disk.record_replacement();
+  for (const Region& region : regions_) {
+    if (region.disk_index == disk_index) {
+      disk.record_restored_data(region.request.range.offset, region.contents);
+      target.used_sizes[disk_index] = region.request.range.end();
+    }
+  }
 }
 
 void CheckedSnapshot::check_first_export(const std::vector<std::string>& contents) {

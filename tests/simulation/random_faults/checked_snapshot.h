@@ -17,6 +17,11 @@ class CheckedSnapshot {
   Task<Result<>> create_snapshot();
   // Exports every region of the guest. Fails with kNotFound if the snapshot is absent.
   Task<Result<>> check_contents();
+  // Returns the name of one disk's part, for the API.
+  std::string get_reference(size_t disk_index) const;
+  // The disk of `target` with the same index has become a copy of that part. Precondition: check_contents has
+  // succeeded, and no resize has overlapped create_snapshot.
+  void record_restore(size_t disk_index, VmOracle& target) const;
   // The guest's host has had no fault before the command reached the controller, so a reboot excuses nothing.
   void require_instant() { has_checked_instant_ = true; }
   // Whether check_contents could compare it with the acknowledged writes, and not only with the flushed ones.

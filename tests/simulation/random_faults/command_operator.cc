@@ -37,7 +37,7 @@ std::set<std::string> list_names(const Records& records) {
 
 CommandOperator::CommandOperator(FaultContext& context, GuestOptions vm_options, bool has_cordons)
     : context_(context), vm_(fleet_.create_vm(0, vm_options)) {
-  fleet_.reserved_vm_name = vm_.name;
+  vm_.is_reserved = true;
   context.exposure.watch_requests(vm_);
   test::require_success(fleet_.run(fleet_.stop_vm(vm_, "DeleteVm")));
   other_disk_names_ =
@@ -183,7 +183,11 @@ Task<Result<>> CommandOperator::judge_query(Subject subject) {
 
 Task<Result<>> CommandOperator::judge_lists() {
   CO_ASSIGN_OR_RETURN(const auto disks, co_await fleet_.call_api<v1::DiskList>("ListDisks"));
-  judge_names("disks", list_names(disks.disks()), other_disk_names_, {kReusedName});
+  std::set<std::string> allowed_disk_names = context_.deleted_disk_names;
+  std::erase_if(other_disk_names_,
+                [&](const std::string& name) { return allowed_disk_names.contains(name); });
+  allowed_disk_names.insert(kReusedName);
+  judge_names("disks", list_names(disks.disks()), other_disk_names_, allowed_disk_names);
   CO_ASSIGN_OR_RETURN(const auto images, co_await fleet_.call_api<v1::ImageList>("ListImages"));
   judge_names("images", list_names(images.images()), {kImageName}, {kReusedName});
   CO_ASSIGN_OR_RETURN(const auto vms, co_await fleet_.call_api<v1::VmList>("ListVms"));

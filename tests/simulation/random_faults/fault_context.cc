@@ -13,7 +13,7 @@ Node& FaultContext::select_node(Role role) {
 
 VmOracle& FaultContext::select_vm() {
   VmOracle& vm = select_element(fleet.vms).second;
-  return vm.name == fleet.reserved_vm_name ? select_vm() : vm;
+  return vm.is_reserved ? select_vm() : vm;
 }
 
 Task<> FaultContext::restart_later(Node& node, std::string_view cause) {

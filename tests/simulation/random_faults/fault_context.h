@@ -62,6 +62,8 @@ struct FaultContext {
   Semaphore damage_mutex{1};
   // By VM name: the commands that may start it.
   std::map<std::string, CommandCounts> start_counts;
+  // The disks that a DiskOperator has begun to replace by clones.
+  std::set<std::string> deleted_disk_names;
   // From the start of the run on.
   std::vector<EtcdBackup> backups{create_backup()};
   // The time of the latest replacement of etcd, if its backup was so recent that no node may know a later

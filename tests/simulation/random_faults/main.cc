@@ -28,6 +28,7 @@ struct Options {
   bool has_only_added_faults = false;
   bool has_command_operator = false;
   bool has_snapshots = false;
+  bool has_disk_changes = false;
   bool is_virtual = false;
   // With 0, the seed selects these.
   unsigned duration_seconds = 0;
@@ -53,6 +54,10 @@ int run_seed(const Child& child, const Options& options) {
     config.command_operator = config.vms.front();
   }
   config.has_snapshots = config.has_snapshots || options.has_snapshots;
+  if (options.has_disk_changes) {
+    config.has_resizes = true;
+    config.disk_operator = config.disk_operator.value_or(config.vms.front());
+  }
   if (config.has_fault("machine_revert")) {
     config.fleet.storage.platform = wire::PLATFORM_VIRTUAL;
   }
@@ -158,6 +163,8 @@ int main(int argc, char** argv) {
   app.add_flag("--commands", options.has_command_operator,
                "Every seed has an operator whose commands are checked");
   app.add_flag("--snapshots", options.has_snapshots, "Every seed takes, checks and deletes snapshots");
+  app.add_flag("--disk-changes", options.has_disk_changes,
+               "Every seed resizes, reverts, clones and flattens disks");
   app.add_flag("--virtual", options.is_virtual, "Every host and storage server declares a virtual platform");
   CLI11_PARSE(app, argc, argv);
   return handoff::sim::run_seeds(options);

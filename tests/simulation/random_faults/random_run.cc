@@ -4,6 +4,8 @@
 #include "base/common/threshold.h"
 #include "protocol/enum_names.h"
 #include "tests/simulation/random_faults/command_operator.h"
+#include "tests/simulation/random_faults/disk_operator.h"
+#include "tests/simulation/random_faults/resize_operator.h"
 #include "tests/simulation/random_faults/snapshot_operator.h"
 #include "tests/simulation/random_faults/standalone_disk.h"
 #include "tests/support/fleet/recovery_check.h"
@@ -34,6 +36,12 @@ class RandomRun {
       if (config_.has_snapshots) {
         snapshot_operators_.emplace_back(context_, vm, report_.counts);
       }
+      if (config_.has_resizes) {
+        resize_operators_.emplace_back(context_, vm, report_.counts);
+      }
+    }
+    if (config_.disk_operator) {
+      disk_operator_.emplace(context_, *config_.disk_operator, report_.counts);
     }
     report_.verdict = run_faults_and_migrations();
     log_info("faults ended: time={:.6f}", to_seconds(random_.get_elapsed_time()));
@@ -61,6 +69,12 @@ class RandomRun {
 
  private:
   Task<Result<>> check_records() {
+    if (disk_operator_) {
+      CO_RETURN_IF_ERROR(co_await disk_operator_->check_disks());
+    }
+    for (ResizeOperator& resizes : resize_operators_) {
+      co_await resizes.check_sizes();
+    }
     if (commands_) {
       CO_RETURN_IF_ERROR(co_await commands_->check_names());
     }
@@ -100,6 +114,12 @@ class RandomRun {
       for (SnapshotOperator& snapshots : snapshot_operators_) {
         tasks.spawn(snapshots.run_commands(2 * config_.max_migration_interval + 1s));
       }
+      for (ResizeOperator& resizes : resize_operators_) {
+        tasks.spawn(resizes.run_commands(config_.duration / 5));
+      }
+      if (disk_operator_) {
+        disk_operator_->start_commands(config_.max_migration_interval + 500ms);
+      }
       for (const auto& [name, vm] : fleet_.vms) {
         tasks.spawn(migrate_repeatedly(vm));
       }
@@ -110,6 +130,9 @@ class RandomRun {
       fleet_.simulation.run_for(100ms);
     }
     report_.counts["disks.transfers"] = disk ? disk->get_transfer_count() : 0;
+    if (disk_operator_) {
+      disk_operator_->stop_commands();
+    }
     if (commands_) {
       commands_->stop_commands();
       RETURN_IF_ERROR(commands_->get_verdict());
@@ -188,8 +211,10 @@ class RandomRun {
   Scheduler& random_ = context_.random;
   std::optional<CommandOperator> commands_;
   std::deque<SnapshotOperator> snapshot_operators_;
+  std::deque<ResizeOperator> resize_operators_;
   bool may_restart_vms_ = false;
   RunReport report_;
+  std::optional<DiskOperator> disk_operator_;
 };
 
 }  // namespace

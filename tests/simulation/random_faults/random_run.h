@@ -8,8 +8,8 @@ struct RunReport {
   // kCorruption is a violation of P1 to P4, and any other error is a lack of progress.
   Result<> verdict;
   uint64_t trace_hash = 0;
-  // "migrations.<outcome>", "faults.<kind>", "disks.transfers", "guests.boots", "guests.requests" and
-  // "logs.recovered".
+  // "migrations.<outcome>", "faults.<kind>", "disks.<completed operation>", "guests.boots", "guests.requests"
+  // and "logs.recovered".
   std::map<std::string, uint64_t> counts;
 };
 

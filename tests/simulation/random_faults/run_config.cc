@@ -100,6 +100,10 @@ RunConfig generate_run_config(uint64_t seed) {
   }
   config.has_snapshots = random.generate_bool(0.3);
   config.fleet.storage.limits_growth = random.generate_bool(0.75);
+  config.has_resizes = random.generate_bool(0.3);
+  if (random.generate_bool(0.3)) {
+    config.disk_operator = generate_guest_options(random);
+  }
   return config;
 }
 

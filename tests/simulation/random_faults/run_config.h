@@ -17,6 +17,10 @@ struct RunConfig {
   std::optional<GuestOptions> command_operator;
   // Each of `vms` has a SnapshotOperator.
   bool has_snapshots = false;
+  // Each of `vms` has a ResizeOperator.
+  bool has_resizes = false;
+  // The workload of the VMs of a DiskOperator.
+  std::optional<GuestOptions> disk_operator;
   std::vector<FaultKind> fault_kinds;
   size_t max_concurrent_fault_count = 1;
   Duration max_fault_interval{};

@@ -22,7 +22,7 @@ Task<> SnapshotOperator::run_commands(Duration max_interval) {
       const std::string name = Fleet::get_disk_name(vm_, random.generate_below(vm_.disks.size()));
       const auto response = co_await context_.fleet.call_with_name("FlattenDisk", name);
       log_info("flattening of {} returned: {}", name, response ? "success" : response.error().message);
-      counts_["snapshots.flattened"] += response ? 1 : 0;
+      counts_["disks.flattenings"] += response ? 1 : 0;
     }
   }
 }

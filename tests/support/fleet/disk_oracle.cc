@@ -50,13 +50,36 @@ void DiskOracle::record_boot() {
   }
 }
 
+void DiskOracle::record_replacement() {
+  replaced_boot_index_ = boot_index_;
+  has_base_image_ = false;
+  for (auto& [offset, sector] : sectors_) {
+    replace_contents(sector, std::nullopt);
+  }
+}
+
+void DiskOracle::record_restored_data(uint64_t offset, std::string_view data) {
+  for (size_t position = 0; position < data.size(); position += kSectorSize) {
+    replace_contents(get_sector(offset + position),
+                     decode_contents(offset + position, data.data() + position).value());
+  }
+}
+
+void DiskOracle::replace_contents(Sector& sector, Contents contents) const {
+  sector.durable_version = sector.acknowledged_version = sector.versions.size();
+  sector.versions.push_back({.boot_index = boot_index_, .contents = contents});
+}
+
 DiskOracle::Request DiskOracle::begin_write(ByteRange range, bool is_discard) {
   Request write{range};
   const InstantBounds bounds{.earliest = generate_instant()};
   for (uint64_t offset = range.offset; offset < range.end(); offset += kSectorSize) {
     Sector& sector = get_sector(offset);
     write.versions.push_back(sector.versions.size());
-    sector.versions.push_back({.boot_index = boot_index_, .is_zero = is_discard, .write_bounds = bounds});
+    sector.versions.push_back({.boot_index = boot_index_,
+                               .contents = is_discard ? Contents() : Origin{disk_id_, write.versions.back()},
+                               .is_excluded = replaced_boot_index_ == boot_index_,
+                               .write_bounds = bounds});
   }
   return write;
 }
@@ -96,22 +119,26 @@ DiskOracle::Request DiskOracle::begin_read(ByteRange range) {
 Result<> DiskOracle::complete_read(const Request& read, const Buffer& data) {
   for (size_t index = 0; index < read.versions.size(); ++index) {
     const uint64_t offset = read.range.offset + index * kSectorSize;
-    ASSIGN_OR_RETURN(const auto version, decode_version(offset, data.data() + index * kSectorSize));
-    RETURN_IF_ERROR(check_sector(offset, read.versions[index], version));
+    ASSIGN_OR_RETURN(const Contents observed, decode_contents(offset, data.data() + index * kSectorSize));
+    RETURN_IF_ERROR(check_sector(offset, read.versions[index], observed));
   }
   return {};
 }
 
-Result<std::optional<uint64_t>> DiskOracle::decode_version(uint64_t offset, const std::byte* data) const {
+Result<DiskOracle::Contents> DiskOracle::decode_contents(uint64_t offset, const void* data) const {
   SectorWords words{};
   std::memcpy(words.data(), data, kSectorSize);
-  const auto version = words == SectorWords{} ? std::nullopt : std::optional(words[kVersionWordIndex]);
-  if (version && words != encode_sector(disk_id_, offset, *version)) {
+  const Contents contents = words == SectorWords{} ? Contents() : Origin{words[0], words[kVersionWordIndex]};
+  if (contents && words != encode_sector(contents->disk_id, offset, contents->version)) {
     return make_error(ErrorCode::kCorruption,
                       "read returned bytes that no owner wrote: disk_id={} offset={} header={:x},{:x},{:x}",
                       disk_id_, offset, words[0], words[1], words[2]);
   }
-  return version;
+  return contents;
+}
+
+std::string DiskOracle::format_contents(Contents contents) {
+  return contents ? fmt::format("{} origin_disk_id={}", contents->version, contents->disk_id) : "zeros";
 }
 
 DiskOracle::Request DiskOracle::begin_snapshot(ByteRange range) {
@@ -126,13 +153,13 @@ Result<> DiskOracle::complete_snapshot(const Request& snapshot, const Buffer& da
   const uint64_t end_instant = bounds.latest;
   for (size_t index = 0; index < snapshot.versions.size(); ++index) {
     const uint64_t offset = snapshot.range.offset + index * kSectorSize;
-    ASSIGN_OR_RETURN(const auto observed, decode_version(offset, data.data() + index * kSectorSize));
+    ASSIGN_OR_RETURN(const Contents observed, decode_contents(offset, data.data() + index * kSectorSize));
     const std::vector<Version>& versions = get_sector(offset).versions;
     // Several discards match zeros. The snapshot follows the first, and precedes the write after the last.
     std::optional<InstantBounds> sector_bounds;
     for (size_t number = snapshot.versions[index]; number < versions.size(); ++number) {
       const Version& version = versions[number];
-      if ((version.is_zero ? !observed : observed == number) && version.write_bounds.earliest < end_instant) {
+      if (version.contents == observed && version.write_bounds.earliest < end_instant) {
         sector_bounds = {.earliest = sector_bounds.value_or(version.write_bounds).earliest};
       } else if (sector_bounds && version.boot_index == snapshot.boot_index) {
         sector_bounds->latest = std::min(sector_bounds->latest, version.write_bounds.latest);
@@ -141,8 +168,7 @@ Result<> DiskOracle::complete_snapshot(const Request& snapshot, const Buffer& da
     if (!sector_bounds) {
       return make_error(ErrorCode::kCorruption,
                         "a snapshot has a wrong version: disk_id={} offset={} version={} durable_version={}",
-                        disk_id_, offset, observed ? std::to_string(*observed) : "zeros",
-                        snapshot.versions[index]);
+                        disk_id_, offset, format_contents(observed), snapshot.versions[index]);
     }
     bounds = {std::max(bounds.earliest, sector_bounds->earliest),
               std::min(bounds.latest, sector_bounds->latest)};
@@ -171,17 +197,15 @@ DiskOracle::Sector& DiskOracle::get_sector(uint64_t offset) {
   Sector& sector = sectors_[offset];
   if (sector.versions.empty()) {
     const bool is_in_hole = offset >= kImageHole.offset && offset < kImageHole.end();
-    sector.versions.push_back({.is_zero = !has_base_image_ || offset >= kImageSize || is_in_hole});
+    const bool is_zero = !has_base_image_ || offset >= kImageSize || is_in_hole;
+    sector.versions.push_back({.contents = is_zero ? Contents() : Origin()});
   }
   return sector;
 }
 
-Result<> DiskOracle::check_sector(uint64_t offset, uint32_t oldest_version,
-                                  std::optional<uint64_t> observed_version) {
+Result<> DiskOracle::check_sector(uint64_t offset, uint32_t oldest_version, Contents observed) {
   Sector& sector = get_sector(offset);
-  const auto is_match = [&](size_t number) {
-    return sector.versions[number].is_zero ? !observed_version : observed_version == number;
-  };
+  const auto is_match = [&](size_t number) { return sector.versions[number].contents == observed; };
   const Version* newest_match = nullptr;
   for (size_t number = oldest_version; number < sector.versions.size(); ++number) {
     if (is_match(number) && !sector.versions[number].is_excluded) {
@@ -193,8 +217,8 @@ Result<> DiskOracle::check_sector(uint64_t offset, uint32_t oldest_version,
         ErrorCode::kCorruption,
         "read returned a wrong version: disk_id={} offset={} version={} oldest_allowed_version={} "
         "durable_version={} latest_version={}",
-        disk_id_, offset, observed_version ? std::to_string(*observed_version) : "zeros", oldest_version,
-        sector.durable_version, sector.versions.size() - 1);
+        disk_id_, offset, format_contents(observed), oldest_version, sector.durable_version,
+        sector.versions.size() - 1);
   }
   if (newest_match->boot_index < boot_index_) {
     for (size_t number = oldest_version; number < sector.versions.size(); ++number) {

@@ -20,6 +20,7 @@ Buffer generate_image_data(ByteRange range);
 // - A read returns the latest acknowledged write of the current boot, or a write in flight.
 // - After a boot, a read returns the latest flushed write or a later one.
 // - Once a read has shown which write of an earlier boot survived, no other one ever appears.
+// - After a revert or a clone, a read returns the snapshot's contents or a write of a later boot.
 // Precondition: the writes in flight do not overlap each other.
 class DiskOracle {
  public:
@@ -45,6 +46,11 @@ class DiskOracle {
 
   // Permits the loss of unflushed writes. Requests that began earlier must not be completed.
   void record_boot();
+  // Every sector durably becomes zero, and the present boot may write no more.
+  void record_replacement();
+  // Follows record_replacement. Precondition: complete_snapshot of any oracle has accepted `data` at
+  // `offset`.
+  void record_restored_data(uint64_t offset, std::string_view data);
 
   Request begin_write(ByteRange range, bool is_discard);
   Buffer generate_data(const Request& write) const;
@@ -68,9 +74,19 @@ class DiskOracle {
   std::string get_sector_pattern(uint64_t offset);
 
  private:
+  // Identifies the write that has generated a sector's bytes. Both fields are 0 for the base image.
+  struct Origin {
+    uint64_t disk_id = 0;
+    uint64_t version = 0;
+
+    bool operator==(const Origin&) const = default;
+  };
+  // nullopt means zeros.
+  using Contents = std::optional<Origin>;
+
   struct Version {
     uint32_t boot_index = 0;
-    bool is_zero = false;
+    Contents contents;
     // A read after a later boot returned other contents.
     bool is_excluded = false;
     InstantBounds write_bounds{};
@@ -84,14 +100,16 @@ class DiskOracle {
   };
 
   Sector& get_sector(uint64_t offset);
-  // Returns nullopt for zeros.
-  Result<std::optional<uint64_t>> decode_version(uint64_t offset, const std::byte* data) const;
-  // observed_version is nullopt for zeros.
-  Result<> check_sector(uint64_t offset, uint32_t oldest_version, std::optional<uint64_t> observed_version);
+  void replace_contents(Sector& sector, Contents contents) const;
+  Result<Contents> decode_contents(uint64_t offset, const void* data) const;
+  static std::string format_contents(Contents contents);
+  Result<> check_sector(uint64_t offset, uint32_t oldest_version, Contents observed);
 
   uint64_t disk_id_;
   bool has_base_image_;
   uint32_t boot_index_ = 0;
+  // The boot whose disk record_replacement has replaced.
+  std::optional<uint32_t> replaced_boot_index_;
   // The iteration order has no effect.
   std::unordered_map<uint64_t, Sector> sectors_;
   std::vector<std::pair<Sector*, uint32_t>> acknowledgements_;

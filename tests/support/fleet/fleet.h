@@ -130,9 +130,6 @@ class Fleet {
   std::map<std::string, uint64_t> injected_corrupt_bytes;
   // The logs for which check_recovery has run `storage recover`.
   uint64_t recovered_log_count = 0;
-  // One operator starts and stops this VM at will. No fault selects it, and check_recovery allows its
-  // reboots.
-  std::string reserved_vm_name;
 
  private:
   static constexpr Duration kApiTimeout = 5min;

@@ -131,7 +131,8 @@ Task<> Guest::issue_reads_while_stopped() {
   for (Duration max_interval = kMaxBurstInterval; vm_.options.reads_while_stopped && state_ == initial_state;
        max_interval = std::min(max_interval * 5 / 4, kMaxStoppedReadInterval)) {
     GuestDisk& disk = select_disk();
-    co_await (state_ == State::kIncoming ? disk.read_unchecked(select_range()) : disk.read(select_range()));
+    co_await (state_ == State::kIncoming ? disk.read_unchecked(select_range(disk))
+                                         : disk.read(select_range(disk)));
     co_await sleep_for(scheduler_.generate_duration(max_interval));
   }
 }
@@ -152,7 +153,7 @@ Task<> Guest::issue_random_request() {
   if (options.zeroing_size > 0) {
     return disk.write_split_zeroes({vm_.get_disk_size() - options.zeroing_size, options.zeroing_size});
   }
-  const ByteRange range = select_range();
+  const ByteRange range = select_range(disk);
   if (scheduler_.generate_bool(options.flush_share)) {
     return disk.flush();
   }
@@ -167,14 +168,15 @@ Task<> Guest::issue_random_request() {
 Task<> Guest::scan_disks() {
   for (GuestDisk& disk : disks_) {
     co_await disk.flush();
-    for (size_t index = 0; index < vm_.options.logs_per_disk; ++index) {
-      co_await disk.read(vm_.get_region(index));
+    for (const ByteRange region : disk.list_regions()) {
+      co_await disk.read(region);
     }
   }
 }
 
-ByteRange Guest::select_range() {
-  const ByteRange region = vm_.get_region(scheduler_.generate_below(vm_.options.logs_per_disk));
+ByteRange Guest::select_range(const GuestDisk& disk) {
+  const std::vector<ByteRange> regions = disk.list_regions();
+  const ByteRange region = regions[scheduler_.generate_below(regions.size())];
   const uint64_t alignment = scheduler_.generate_bool(0.5) ? kBlockSize : kSectorSize;
   // The nested draws favor low offsets and short requests.
   const auto generate_skewed = [&](uint64_t bound) {

@@ -59,7 +59,7 @@ class Guest {
   Task<> repeat_cache_hit();
   Task<> issue_random_request();
   GuestDisk& select_disk() { return disks_[scheduler_.generate_below(disks_.size())]; }
-  ByteRange select_range();
+  ByteRange select_range(const GuestDisk& disk);
 
   Scheduler& scheduler_;
   Executor& executor_ = Executor::get_current();

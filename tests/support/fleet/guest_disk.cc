@@ -119,7 +119,9 @@ Task<> GuestDisk::read_unchecked(ByteRange range) {
 
 Task<std::shared_ptr<BlockDevice>> GuestDisk::connect() {
   const Semaphore::Permit lock = co_await connect_mutex_.acquire();
-  while (!device_) {
+  while (!device_ || connected_size_ < vm_.used_sizes[disk_index_]) {
+    device_.reset();
+    connected_size_ = vm_.used_sizes[disk_index_];
     const bool must_be_refused = has_host_crashed_;
     auto device = co_await nbd::connect_to_uri(network_, uri_);
     if (!device) {

@@ -17,9 +17,11 @@ class GuestDisk {
       : network_(network),
         uri_(std::move(uri)),
         vm_(vm),
+        disk_index_(disk_index),
         oracle_(vm.disks.at(disk_index)),
         execution_(execution) {}
 
+  std::vector<ByteRange> list_regions() const { return vm_.list_regions(disk_index_); }
   Task<> read(ByteRange range);
   Task<> read_block_status(ByteRange range);
   // Does nothing if `range` overlaps a write in flight.
@@ -29,7 +31,7 @@ class GuestDisk {
   Task<> flush();
   // For an incoming copy, whose reads may be stale.
   Task<> read_unchecked(ByteRange range);
-  // Requests to the result bypass the oracle.
+  // Requests to the result bypass the oracle. It reconnects after a resize, because NBD cannot announce one.
   Task<std::shared_ptr<BlockDevice>> connect();
 
   // The host has crashed, so a successful reconnection is a violation.
@@ -47,6 +49,7 @@ class GuestDisk {
   Network& network_;
   std::string uri_;
   VmOracle& vm_;
+  size_t disk_index_;
   DiskOracle& oracle_;
   const ExecutionId& execution_;
   bool has_host_crashed_ = false;
@@ -56,6 +59,8 @@ class GuestDisk {
   Semaphore request_slots_{16};
   Semaphore save_mutex_{1};
   std::shared_ptr<BlockDevice> device_;
+  // The oracle's size when device_ began to connect.
+  uint64_t connected_size_ = 0;
   std::list<ByteRange> writes_in_flight_;
 };
 

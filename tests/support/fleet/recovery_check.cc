@@ -361,8 +361,7 @@ Task<Result<>> check_progress(Fleet& fleet, VmRestarts restarts, const DataLossS
   }
   std::vector<Task<Result<>>> vm_checks;
   for (auto& [name, vm] : fleet.vms) {
-    vm_checks.push_back(
-        check_and_stop_vm(fleet, vm, name == fleet.reserved_vm_name ? VmRestarts::kAllowed : restarts));
+    vm_checks.push_back(check_and_stop_vm(fleet, vm, vm.is_reserved ? VmRestarts::kAllowed : restarts));
   }
   CO_RETURN_IF_ERROR(co_await run_all(std::move(vm_checks)));
   CO_ASSIGN_OR_RETURN(const auto verification,

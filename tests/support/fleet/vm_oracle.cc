@@ -11,6 +11,7 @@ VmOracle::VmOracle(std::string vm_name, GuestOptions guest_options, uint64_t fir
     : name(std::move(vm_name)), options(guest_options) {
   for (size_t index = 0; index < options.disk_count; ++index) {
     disks.emplace_back(first_disk_id + index, options.has_base_image);
+    used_sizes.push_back(get_region(options.logs_per_disk - 1).end());
   }
 }
 
@@ -88,6 +89,15 @@ uint64_t VmOracle::get_disk_size() const {
 ByteRange VmOracle::get_region(size_t region_index) const {
   return {region_index == 0 ? 0 : region_index * kDiskSegmentSize - options.region_size / 2,
           options.region_size};
+}
+
+std::vector<ByteRange> VmOracle::list_regions(size_t disk_index) const {
+  const uint64_t size = used_sizes.at(disk_index);
+  std::vector<ByteRange> regions;
+  while (get_region(regions.size()).offset < size) {
+    regions.push_back(intersect_ranges(get_region(regions.size()), {0, size}));
+  }
+  return regions;
 }
 
 }  // namespace handoff::sim

@@ -118,18 +118,25 @@ class VmOracle {
   void report_violation(const std::string& description);
   const Result<>& get_verdict() const { return verdict_; }
 
+  // At the VM's creation.
   uint64_t get_disk_size() const;
   ByteRange get_region(size_t region_index) const;
+  // The parts of the regions below used_sizes[disk_index].
+  std::vector<ByteRange> list_regions(size_t disk_index) const;
 
   const std::string name;
   GuestOptions options;
   std::vector<DiskOracle> disks;
+  // For each disk, without trailing_size. A successful resize, revert or clone changes it.
+  std::vector<uint64_t> used_sizes;
   // The copies that exist, in creation order.
   std::vector<Guest*> guests;
   uint64_t completed_request_count = 0;
   Duration max_request_latency{};
   // The final check then starts the VM instead of expecting the controller to do so.
   bool is_stopped_by_operator = false;
+  // One operator starts and stops it at will. No fault selects it, and check_recovery allows its reboots.
+  bool is_reserved = false;
   CommandCounts deletions;
   // The deletions that had been answered before a successful start was sent.
   uint64_t superseded_deletion_count = 0;
