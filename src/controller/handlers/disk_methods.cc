@@ -1,3 +1,4 @@
+#include "base/common/guards.h"
 #include "base/common/names.h"
 #include "base/common/units.h"
 #include "controller/handlers/handler_support.h"
@@ -88,7 +89,7 @@ Result<> record_new_disk(LeadershipTerm& term, const v1::CreateDiskRequest& requ
     base_size = image->record.volume().size();
   } else if (!request.snapshot().empty()) {
     ASSIGN_OR_RETURN(const Layer* const layer, resolve_snapshot_layer(inventory, request.snapshot()));
-    parent.layer_id = layer->get_id();
+    parent.layer_id = is_guard_enabled("clone_parent") ? layer->get_id() : LayerId();
     base_size = layer->record.volume().size();
   }
   const uint64_t size = request.size() == 0 ? base_size : request.size();

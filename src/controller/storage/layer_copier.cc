@@ -1,5 +1,6 @@
 #include "controller/storage/layer_copier.h"
 
+#include "base/common/guards.h"
 #include "base/common/log.h"
 #include "controller/state/layer_chain.h"
 #include "controller/state/layouts.h"
@@ -207,9 +208,11 @@ Task<Result<>> LayerCopier::flatten_disk(std::string disk_name, VolumeId disk_id
   prototype.set_disk(disk_name);
   prototype.set_disk_id(disk_id);
   const uint64_t size = source.overlay().size();
-  co_return co_await writer_.write_layer(std::move(prototype), size,
-                                         read_ranges(context_.storage_pool, read_slots_, source, {{0, size}}),
-                                         insert_copy);
+  co_return co_await writer_.write_layer(
+      std::move(prototype), size,
+      read_ranges(context_.storage_pool, read_slots_, source,
+                  {{0, is_guard_enabled("flattened_data") ? size : kSectorSize}}),
+      insert_copy);
 }
 
 }  // namespace handoff::controller

@@ -1,5 +1,6 @@
 #include "host/cache/cache_shard.h"
 
+#include "base/common/threshold.h"
 #include "host/cache/memory/block_table.h"
 #include "host/cache/read/base_layer.h"
 
@@ -7,7 +8,7 @@ namespace handoff::cache {
 namespace {
 
 // These bound the time for which one step occupies the event loop.
-constexpr size_t kRetiredBlocksPerStep = 2048;
+constexpr Threshold kRetiredBlocksPerStep{2048, 16};
 constexpr size_t kBatchesPerReclaimRequest = 32;
 constexpr size_t kPromotionStepsPerBatch = 16;
 

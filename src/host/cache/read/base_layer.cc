@@ -1,6 +1,7 @@
 #include "host/cache/read/base_layer.h"
 
 #include "base/common/log.h"
+#include "base/common/threshold.h"
 
 namespace handoff::cache {
 
@@ -32,7 +33,8 @@ struct BaseLayer::FillCompletion {
 
 // In a full cache, the blocks that were read once get only one disk's share. The history must cover all that
 // the layer may hold, or the second clone's reads of a larger image would look like a scan too.
-BaseLayer::BaseLayer(size_t capacity_block_count) : map_budget_{kMapEntriesPerBlock * capacity_block_count} {
+BaseLayer::BaseLayer(size_t capacity_block_count)
+    : map_budget_{Threshold{kMapEntriesPerBlock * capacity_block_count, 8}} {
   for (Stripe& stripe : stripes_) {
     stripe.table.set_min_history_size(capacity_block_count / kStripeCount);
   }
@@ -94,13 +96,13 @@ uint64_t BaseLayer::allocate_address() {
 
 // There are only 2^20 addresses, and each snapshot of a disk needs one.
 void BaseLayer::free_unused_addresses() {
-  constexpr size_t kMinSweepCount = 1024;
+  constexpr Threshold kMinSweepCount{1024, 2};
   std::erase_if(addresses_by_volume_id_, [this](const auto& entry) {
     const auto& [address, attachment_count] = entry.second;
     return attachment_count == 0 && !has_blocks(address) && used_addresses_.erase(address) > 0;
   });
   next_address_ = 0;
-  address_sweep_count_ = std::max(kMinSweepCount, 2 * used_addresses_.size());
+  address_sweep_count_ = std::max<size_t>(kMinSweepCount, 2 * used_addresses_.size());
 }
 
 bool BaseLayer::has_blocks(uint64_t address) {

@@ -1,6 +1,7 @@
 #include "host/cache/read/layer_map.h"
 
 #include "base/common/log.h"
+#include "base/common/threshold.h"
 #include "base/io/combinators.h"
 #include "protocol/limits.h"
 
@@ -14,7 +15,7 @@ constexpr size_t kBackgroundScanCount = 8;
 constexpr double kBackgroundBudgetFraction = 0.75;
 constexpr Duration kBackgroundLoadInterval = 1min;
 // A map may have this many entries whatever the others use, which lets its concurrent window loads finish.
-constexpr size_t kMinLayerEntryCount = 65536;
+constexpr Threshold kMinLayerEntryCount{65536, 4};
 
 static_assert(wire::kMaxLayerCount <= 128, "Entry::layer_index has 7 bits");
 
@@ -162,7 +163,7 @@ bool LayerMap::try_mark_known(ByteRange range) {
 }
 
 bool LayerMap::exceeds_budget(double fraction) const {
-  return static_cast<double>(published_entry_count_) > fraction * kMinLayerEntryCount &&
+  return static_cast<double>(published_entry_count_) > fraction * static_cast<double>(kMinLayerEntryCount) &&
          static_cast<double>(budget_.entry_count) > fraction * static_cast<double>(budget_.max_entry_count);
 }
 

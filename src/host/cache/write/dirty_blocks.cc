@@ -1,6 +1,7 @@
 #include "host/cache/write/dirty_blocks.h"
 
 #include "base/common/log.h"
+#include "base/common/threshold.h"
 
 namespace handoff::cache {
 
@@ -70,7 +71,7 @@ std::vector<Block*> DirtyBlocks::find_dirty_blocks(ByteRange range) {
 }
 
 ByteRange DirtyBlocks::limit_zero_range(ByteRange range) const {
-  constexpr size_t kMaxBlockCount = 4096;
+  constexpr Threshold kMaxBlockCount{4096, 8};
   return overlay_.get_table().limit_range(range, kMaxBlockCount);
 }
 
