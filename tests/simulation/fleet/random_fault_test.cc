@@ -98,6 +98,26 @@ TEST(PlantedFaultTest, OracleDetectsTheRevertOfAMachineThatIsDeclaredPhysical) {
   }));
 }
 
+RunConfig generate_disk_change_config(uint64_t seed) {
+  RunConfig config = generate_config_with_faults(seed, {"cancel"});
+  config.vms.resize(1);
+  config.command_operator.reset();
+  config.standalone_disk.reset();
+  config.has_snapshots = config.has_resizes = false;
+  config.disk_operator = config.vms.front();
+  return config;
+}
+
+class DiskChangeMutationTest : public testing::TestWithParam<const char*> {};
+
+TEST_P(DiskChangeMutationTest, OracleDetectsTheRemovedGuard) {
+  const ScopedGuardRemoval removal(GetParam());
+  EXPECT_TRUE(find_violation(generate_disk_change_config));
+}
+
+INSTANTIATE_TEST_SUITE_P(, DiskChangeMutationTest,
+                         testing::Values("resized_export", "reverted_parent", "clone_parent", "flattened_data"));
+
 // A guard, and the faults that make it necessary.
 struct Mutation {
   std::string guard_name;

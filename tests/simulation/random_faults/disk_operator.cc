@@ -105,6 +105,7 @@ Task<> DiskOperator::revert_disk(Disk& disk) {
 Task<> DiskOperator::replace_by_clone(Disk& disk) {
   co_await run_deletion([&] { return fleet_.stop_vm(disk.vm, "DeleteVm"); });
   disk.vm.record_stop();
+  disk.vm.record_epoch_restart();
   const CheckedSnapshot& snapshot = context_.select_element(snapshots_);
   v1::CreateDiskRequest request;
   request.set_name(disk.get_name());

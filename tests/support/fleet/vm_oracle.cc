@@ -16,6 +16,7 @@ VmOracle::VmOracle(std::string vm_name, GuestOptions guest_options, uint64_t fir
 }
 
 ExecutionId VmOracle::record_boot(uint64_t epoch, const std::string& host_name) {
+  epoch += epoch_offset_;
   if (bypassed_host_names.contains(host_name)) {
     last_bypassing_epoch_ = std::max(last_bypassing_epoch_, epoch);
   }
@@ -48,6 +49,8 @@ void VmOracle::record_stop() {
   must_stay_stopped_ = true;
   check_single_execution();
 }
+
+void VmOracle::record_epoch_restart() { epoch_offset_ = resume_counts_.rbegin()->first; }
 
 bool VmOracle::is_latest_boot(ExecutionId id) const {
   return !resume_counts_.empty() && id.boot_epoch == resume_counts_.rbegin()->first;
@@ -95,7 +98,8 @@ std::vector<ByteRange> VmOracle::list_regions(size_t disk_index) const {
   const uint64_t size = used_sizes.at(disk_index);
   std::vector<ByteRange> regions;
   while (get_region(regions.size()).offset < size) {
-    regions.push_back(intersect_ranges(get_region(regions.size()), {0, size}));
+    const ByteRange region = get_region(regions.size());
+    regions.push_back({region.offset, std::min(region.length, size - region.offset)});
   }
   return regions;
 }

@@ -108,6 +108,8 @@ class VmOracle {
   // record_start_request.
   void record_stop();
   void record_start_request() { must_stay_stopped_ = false; }
+  // The VM has been deleted, and gets a new disk, whose epochs start again.
+  void record_epoch_restart();
   bool is_latest_boot(ExecutionId id) const;
   bool is_latest_execution(ExecutionId id) const;
   // Reports a violation if copies of two boots are executing, or a copy of a stopped VM is.
@@ -161,8 +163,9 @@ class VmOracle {
   LibvirtJob libvirt_job;
 
  private:
-  // The key is the epoch of a boot.
+  // The key is the epoch of a boot plus epoch_offset_.
   std::map<uint64_t, uint64_t> resume_counts_;
+  uint64_t epoch_offset_ = 0;
   uint64_t last_bypassing_epoch_ = 0;
   bool must_stay_stopped_ = false;
   Result<> verdict_;

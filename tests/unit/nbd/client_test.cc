@@ -43,6 +43,19 @@ TEST_F(NbdClientTest, BlockStatusMergesExtentsAndReflectsZeroing) {
   EXPECT_EQ(read_bytes(*client, {7 * kGiB, kBlockSize}), std::string(kBlockSize, 0));
 }
 
+TEST_F(NbdClientTest, BlockStatusEndsAtTheLimitOfDescriptors) {
+  constexpr uint64_t kReplyExtentCount = 8192;
+  const ByteRange range{0, (kReplyExtentCount + 8) * kBlockSize};
+  for (uint64_t offset = 0; offset < range.end(); offset += 2 * kBlockSize) {
+    ASSERT_OK(simulation.run(client->write(offset, block, false)));
+  }
+  ASSERT_OK_AND_ASSIGN(const auto extents, simulation.run(client->get_block_status(range, StatusScope::kAllExtents)));
+  ASSERT_EQ(extents.size(), kReplyExtentCount);
+  for (uint64_t index = 0; index < kReplyExtentCount; ++index) {
+    ASSERT_EQ(extents[index], (Extent{{index * kBlockSize, kBlockSize}, index % 2 == 0 ? ExtentKind::kData : ExtentKind::kZero}));
+  }
+}
+
 TEST_F(NbdClientTest, MapsDeviceErrors) {
   using enum ErrorCode;
   for (const auto& [device_code, expected_code] : {std::pair(kNoSpace, kNoSpace),
