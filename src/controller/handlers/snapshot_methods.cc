@@ -1,5 +1,6 @@
 // The methods for snapshots, and those that give a disk other layers.
 
+#include "base/common/guards.h"
 #include "base/common/log.h"
 #include "base/common/names.h"
 #include "controller/handlers/handler_support.h"
@@ -325,7 +326,8 @@ Task<Result<>> record_revert(LeadershipTerm& term, const v1::RevertDiskRequest& 
                                                 wire::kMaxLogsPerDisk, layer->record.volume()));
   attempt.claim_volume(VolumeId(volume.id()));
   term.logs.delete_disk_logs(disk);
-  replace_volume(*inventory.edit_record(disk), std::move(volume), layer->get_id());
+  replace_volume(*inventory.edit_record(disk), std::move(volume),
+                 is_guard_enabled("reverted_parent") ? layer->get_id() : LayerId());
   // This updates its demand.
   inventory.save_pending_changes(*group);
   log_info("reverted a disk: disk={} snapshot={}", request.name(), request.snapshot());

@@ -1,5 +1,6 @@
 #include "controller/vm/disk_resizer.h"
 
+#include "base/common/guards.h"
 #include "base/common/log.h"
 #include "controller/state/group_limits.h"
 #include "controller/state/group_record.h"
@@ -168,7 +169,9 @@ Task<Result<>> DiskResizer::apply_size(Group& group, Disk& disk) {
     wire::ResizeDiskRequest request;
     *request.mutable_layout() = build_group_layout(inventory_, group.record);
     request.set_disk_name(disk.record.name());
-    CO_RETURN_IF_ERROR(co_await groups_.call_owner(group, wire::kResizeDisk, request, kResizeTimeout));
+    if (is_guard_enabled("resized_export")) {
+      CO_RETURN_IF_ERROR(co_await groups_.call_owner(group, wire::kResizeDisk, request, kResizeTimeout));
+    }
     co_await groups_.refresh_group(group);
   } else {
     CO_RETURN_IF_ERROR(co_await authority_.force_detachment(group));

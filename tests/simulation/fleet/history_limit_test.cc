@@ -31,7 +31,8 @@ TEST(HistoryLimitTest, KeepsTheLatestDrainsMigrationsAndAuditEvents) {
     std::ranges::transform(drains.drains(), std::back_inserter(listed_ids), &v1::Drain::id);
     EXPECT_THAT(listed_ids, testing::UnorderedElementsAreArray(
                                 std::span(drain_ids).last(controller::kMaxFinishedDrainCount)));
-    ASSERT_OK_AND_ASSIGN(const auto migrations, fleet.run(fleet.call_api<v1::MigrationList>("ListMigrations")));
+    ASSERT_OK_AND_ASSIGN(const auto migrations,
+                         fleet.run(fleet.call_api<v1::MigrationList>("ListMigrations")));
     EXPECT_THAT(migrations.migrations(), testing::SizeIs(kKeptRecordCount));
     ASSERT_OK_AND_ASSIGN(const auto events, fleet.run(fleet.call_api<v1::AuditEventList>("ListAuditEvents")));
     EXPECT_THAT(events.events(), testing::SizeIs(kKeptRecordCount));

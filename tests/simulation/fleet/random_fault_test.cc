@@ -116,7 +116,8 @@ TEST_P(DiskChangeMutationTest, OracleDetectsTheRemovedGuard) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, DiskChangeMutationTest,
-                         testing::Values("resized_export", "reverted_parent", "clone_parent", "flattened_data"));
+                         testing::Values("resized_export", "reverted_parent", "clone_parent",
+                                         "flattened_data"));
 
 // A guard, and the faults that make it necessary.
 struct Mutation {

@@ -41,7 +41,8 @@ TEST_F(CacheBudgetTest, ReadsAreRightWhileTheAllocationMapEvictsEntries) {
     const ByteRange range{first_index * kSectorSize, sector_count * kSectorSize};
     const std::span<Version> expected = std::span(versions).subspan(first_index, sector_count);
     if (version % 3 == 0) {
-      ASSERT_THAT(disk.read_versions(range), testing::ElementsAreArray(expected)) << "offset=" << range.offset;
+      ASSERT_THAT(disk.read_versions(range), testing::ElementsAreArray(expected))
+          << "offset=" << range.offset;
     } else if (version % 3 == 1) {
       ASSERT_OK(disk.write_version(range, version));
       std::ranges::fill(expected, version);
@@ -65,12 +66,12 @@ TEST_F(CacheBudgetTest, BlockStatusOfMoreEntriesThanOnePassExaminesIsRight) {
   size_t reply_count = 0;
   for (uint64_t index = 0; index < kExtentCount; ++reply_count) {
     ASSERT_OK_AND_ASSIGN(const auto extents,
-                         disk.run_task(disk.disk.get_block_status(get_block_range(index, kExtentCount - index),
-                                                                  StatusScope::kAllExtents)));
+                         disk.run_task(disk.disk.get_block_status(
+                             get_block_range(index, kExtentCount - index), StatusScope::kAllExtents)));
     ASSERT_FALSE(extents.empty());
     for (const Extent& extent : extents) {
-      ASSERT_EQ(extent,
-                (Extent{get_block_range(index), index % 2 == 0 ? ExtentKind::kData : ExtentKind::kUnallocated}));
+      ASSERT_EQ(extent, (Extent{get_block_range(index),
+                                index % 2 == 0 ? ExtentKind::kData : ExtentKind::kUnallocated}));
       ++index;
     }
   }

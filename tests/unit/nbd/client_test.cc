@@ -49,10 +49,12 @@ TEST_F(NbdClientTest, BlockStatusEndsAtTheLimitOfDescriptors) {
   for (uint64_t offset = 0; offset < range.end(); offset += 2 * kBlockSize) {
     ASSERT_OK(simulation.run(client->write(offset, block, false)));
   }
-  ASSERT_OK_AND_ASSIGN(const auto extents, simulation.run(client->get_block_status(range, StatusScope::kAllExtents)));
+  ASSERT_OK_AND_ASSIGN(const auto extents,
+                       simulation.run(client->get_block_status(range, StatusScope::kAllExtents)));
   ASSERT_EQ(extents.size(), kReplyExtentCount);
   for (uint64_t index = 0; index < kReplyExtentCount; ++index) {
-    ASSERT_EQ(extents[index], (Extent{{index * kBlockSize, kBlockSize}, index % 2 == 0 ? ExtentKind::kData : ExtentKind::kZero}));
+    ASSERT_EQ(extents[index], (Extent{{index * kBlockSize, kBlockSize},
+                                      index % 2 == 0 ? ExtentKind::kData : ExtentKind::kZero}));
   }
 }
 
