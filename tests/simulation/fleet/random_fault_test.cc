@@ -103,7 +103,7 @@ RunConfig generate_disk_change_config(uint64_t seed) {
   config.vms.resize(1);
   config.command_operator.reset();
   config.standalone_disk.reset();
-  config.has_snapshots = config.has_resizes = false;
+  config.has_snapshots = config.has_resizes = config.has_data_loss = false;
   config.disk_operator = config.vms.front();
   return config;
 }
@@ -135,7 +135,7 @@ TEST_P(FleetMutationTest, OracleDetectsTheRemovedGuard) {
     RunConfig config = generate_config_with_faults(seed, GetParam().fault_names);
     // Their violations do not concern these guards.
     config.command_operator.reset();
-    config.has_snapshots = config.has_resizes = false;
+    config.has_snapshots = config.has_resizes = config.has_data_loss = false;
     config.disk_operator.reset();
     config.max_concurrent_fault_count = 3;
     return config;

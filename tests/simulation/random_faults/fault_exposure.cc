@@ -103,11 +103,12 @@ FaultExposure::Guard FaultExposure::record_start_command(const VmOracle& vm) {
   return add_fault({format_start_name(vm)});
 }
 
-Result<> FaultExposure::check_boots() const {
-  for (const auto& [vm_name, history] : histories_) {
+Result<> FaultExposure::check_boots() {
+  for (auto& [vm_name, history] : histories_) {
     for (size_t index = 0; index + 1 < history.verdicts.size(); ++index) {
       RETURN_IF_ERROR(history.verdicts[index]);
     }
+    history.verdicts.clear();
   }
   return {};
 }

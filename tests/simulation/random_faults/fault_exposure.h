@@ -34,8 +34,9 @@ class FaultExposure {
   Guard record_network_outage();
   Guard record_start_command(const VmOracle& vm);
 
-  // Precondition: check_recovery has succeeded. It causes the last boot of each VM.
-  Result<> check_boots() const;
+  // Precondition: check_recovery has succeeded. It causes the last boot of each VM. A later call judges only
+  // the later boots.
+  Result<> check_boots();
 
  private:
   struct Fault {

@@ -29,6 +29,7 @@ struct Options {
   bool has_command_operator = false;
   bool has_snapshots = false;
   bool has_disk_changes = false;
+  bool has_data_loss = false;
   bool is_virtual = false;
   // With 0, the seed selects these.
   unsigned duration_seconds = 0;
@@ -54,6 +55,7 @@ int run_seed(const Child& child, const Options& options) {
     config.command_operator = config.vms.front();
   }
   config.has_snapshots = config.has_snapshots || options.has_snapshots;
+  config.has_data_loss = config.has_data_loss || options.has_data_loss;
   if (options.has_disk_changes) {
     config.has_resizes = true;
     config.disk_operator = config.disk_operator.value_or(config.vms.front());
@@ -165,6 +167,8 @@ int main(int argc, char** argv) {
   app.add_flag("--snapshots", options.has_snapshots, "Every seed takes, checks and deletes snapshots");
   app.add_flag("--disk-changes", options.has_disk_changes,
                "Every seed resizes, reverts, clones and flattens disks");
+  app.add_flag("--data-loss", options.has_data_loss,
+               "Every seed ends with the loss of two servers' data, and its recovery");
   app.add_flag("--virtual", options.is_virtual, "Every host and storage server declares a virtual platform");
   CLI11_PARSE(app, argc, argv);
   return handoff::sim::run_seeds(options);

@@ -4,6 +4,7 @@
 #include "base/common/threshold.h"
 #include "protocol/enum_names.h"
 #include "tests/simulation/random_faults/command_operator.h"
+#include "tests/simulation/random_faults/data_loss.h"
 #include "tests/simulation/random_faults/disk_operator.h"
 #include "tests/simulation/random_faults/resize_operator.h"
 #include "tests/simulation/random_faults/snapshot_operator.h"
@@ -46,9 +47,10 @@ class RandomRun {
     report_.verdict = run_faults_and_migrations();
     log_info("faults ended: time={:.6f}", to_seconds(random_.get_elapsed_time()));
     if (report_.verdict) {
-      report_.verdict =
-          check_recovery(fleet_, may_restart_vms_ ? VmRestarts::kAllowed : VmRestarts::kForbidden,
-                         list_data_loss_servers(), [this] { return check_records(); });
+      report_.verdict = check_recovery(
+          fleet_, may_restart_vms_ ? VmRestarts::kAllowed : VmRestarts::kForbidden, list_data_loss_servers(),
+          [this] { return check_records(); },
+          config_.has_data_loss ? [this] { return lose_data(); } : FinalFault());
     }
     if (report_.verdict) {
       report_.verdict = context_.exposure.check_boots();
@@ -56,6 +58,9 @@ class RandomRun {
     for (const auto& [name, vm] : fleet_.vms) {
       report_.counts["guests.boots"] += vm.get_boot_count();
       report_.counts["guests.requests"] += vm.completed_request_count;
+      for (const DiskOracle& disk : vm.disks) {
+        report_.counts["losses.sectors"] += disk.get_lost_sector_count();
+      }
     }
     if (commands_) {
       for (const auto& [outcome, count] : commands_->get_counts()) {
@@ -68,15 +73,34 @@ class RandomRun {
   }
 
  private:
+  Task<Result<>> lose_data() {
+    CO_RETURN_IF_ERROR(context_.exposure.check_boots());
+    DataLoss loss(context_, report_.counts);
+    CO_RETURN_IF_ERROR(co_await loss.start_vms());
+    {
+      TaskScope migrations;
+      for (const auto& [name, vm] : fleet_.vms) {
+        migrations.spawn(migrate_repeatedly(vm));
+      }
+      co_await loss.damage_two_servers();
+    }
+    CO_RETURN_IF_ERROR(co_await loss.recover_logs());
+    co_return co_await check_disks();
+  }
+
   Task<Result<>> check_records() {
+    if (commands_) {
+      CO_RETURN_IF_ERROR(co_await commands_->check_names());
+    }
+    co_return co_await check_disks();
+  }
+
+  Task<Result<>> check_disks() {
     if (disk_operator_) {
       CO_RETURN_IF_ERROR(co_await disk_operator_->check_disks());
     }
     for (ResizeOperator& resizes : resize_operators_) {
       co_await resizes.check_sizes();
-    }
-    if (commands_) {
-      CO_RETURN_IF_ERROR(co_await commands_->check_names());
     }
     for (SnapshotOperator& snapshots : snapshot_operators_) {
       CO_RETURN_IF_ERROR(co_await snapshots.check_snapshots());

@@ -104,6 +104,7 @@ RunConfig generate_run_config(uint64_t seed) {
   if (random.generate_bool(0.3)) {
     config.disk_operator = generate_guest_options(random);
   }
+  config.has_data_loss = random.generate_bool(0.25);
   return config;
 }
 

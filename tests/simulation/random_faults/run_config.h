@@ -21,6 +21,8 @@ struct RunConfig {
   bool has_resizes = false;
   // The workload of the VMs of a DiskOperator.
   std::optional<GuestOptions> disk_operator;
+  // The run ends with a DataLoss.
+  bool has_data_loss = false;
   std::vector<FaultKind> fault_kinds;
   size_t max_concurrent_fault_count = 1;
   Duration max_fault_interval{};

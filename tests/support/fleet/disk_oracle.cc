@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstring>
+#include <utility>
 
 namespace handoff::sim {
 namespace {
@@ -46,7 +47,20 @@ void DiskOracle::record_boot() {
   acknowledgements_.clear();
   flushed_acknowledgement_count_ = 0;
   for (auto& [offset, sector] : sectors_) {
+    for (const ByteRange range : lossy_ranges_) {
+      if (offset >= range.offset && offset < range.end() &&
+          sector.durable_version > sector.replicated_version) {
+        sector.abandoned_version = std::exchange(sector.durable_version, sector.replicated_version);
+      }
+    }
     sector.acknowledged_version = sector.durable_version;
+  }
+  end_permitted_loss();
+}
+
+void DiskOracle::record_full_replication() {
+  for (auto& [offset, sector] : sectors_) {
+    sector.replicated_version = sector.durable_version;
   }
 }
 
@@ -219,6 +233,10 @@ Result<> DiskOracle::check_sector(uint64_t offset, uint32_t oldest_version, Cont
         "durable_version={} latest_version={}",
         disk_id_, offset, format_contents(observed), oldest_version, sector.durable_version,
         sector.versions.size() - 1);
+  }
+  if (newest_match < &sector.versions[sector.abandoned_version]) {
+    sector.abandoned_version = 0;
+    ++lost_sector_count_;
   }
   if (newest_match->boot_index < boot_index_) {
     for (size_t number = oldest_version; number < sector.versions.size(); ++number) {

@@ -52,6 +52,15 @@ class DiskOracle {
   // `offset`.
   void record_restored_data(uint64_t offset, std::string_view data);
 
+  // Every replica has the writes that are flushed by now, so permit_loss does not cover them.
+  void record_full_replication();
+  // The operator has accepted a loss in the log that stores `range`. If a boot precedes end_permitted_loss,
+  // it may lack that range's writes since record_full_replication.
+  void permit_loss(ByteRange range) { lossy_ranges_.push_back(range); }
+  void end_permitted_loss() { lossy_ranges_.clear(); }
+  // Counts the sectors in which a read has shown such a loss of a flushed write.
+  uint64_t get_lost_sector_count() const { return lost_sector_count_; }
+
   Request begin_write(ByteRange range, bool is_discard);
   Buffer generate_data(const Request& write) const;
   void complete_write(const Request& write, bool force_unit_access);
@@ -97,6 +106,9 @@ class DiskOracle {
     std::vector<Version> versions;
     uint32_t acknowledged_version = 0;
     uint32_t durable_version = 0;
+    uint32_t replicated_version = 0;
+    // The durable version before a permitted loss, until a read has shown that loss.
+    uint32_t abandoned_version = 0;
   };
 
   Sector& get_sector(uint64_t offset);
@@ -114,6 +126,8 @@ class DiskOracle {
   std::unordered_map<uint64_t, Sector> sectors_;
   std::vector<std::pair<Sector*, uint32_t>> acknowledgements_;
   size_t flushed_acknowledgement_count_ = 0;
+  std::vector<ByteRange> lossy_ranges_;
+  uint64_t lost_sector_count_ = 0;
 };
 
 }  // namespace handoff::sim

@@ -149,6 +149,21 @@ Task<Result<v1::StorageVerification>> compare_all_replicas(Fleet& fleet) {
   co_return verification;
 }
 
+Task<Result<>> check_vms_and_replicas(Fleet& fleet, VmRestarts restarts) {
+  std::vector<Task<Result<>>> vm_checks;
+  for (auto& [name, vm] : fleet.vms) {
+    vm_checks.push_back(check_and_stop_vm(fleet, vm, vm.is_reserved ? VmRestarts::kAllowed : restarts));
+  }
+  CO_RETURN_IF_ERROR(co_await run_all(std::move(vm_checks)));
+  CO_ASSIGN_OR_RETURN(const auto verification,
+                      co_await retry_until_success([&] { return compare_all_replicas(fleet); }));
+  if (verification.mismatched_log_count() > 0) {
+    co_return make_error(ErrorCode::kCorruption, "violation: replicas differ: {}",
+                         verification.ShortDebugString());
+  }
+  co_return {};
+}
+
 Task<Result<>> delete_everything(Fleet& fleet) {
   CO_ASSIGN_OR_RETURN(const auto snapshots, co_await retry_until_success([&] {
                         return fleet.call_api<v1::SnapshotList>("ListSnapshots");
@@ -334,7 +349,7 @@ Task<> declare_catalog_members_lost(Fleet& fleet, const DataLossServers& data_lo
 }
 
 Task<Result<>> check_progress(Fleet& fleet, VmRestarts restarts, const DataLossServers& data_loss_servers,
-                              const RecordCheck& check_records) {
+                              const RecordCheck& check_records, const FinalFault& inject_final_fault) {
   TaskScope recovery;
   recovery.spawn([&]() -> Task<> {
     while (!data_loss_servers.empty()) {
@@ -359,16 +374,11 @@ Task<Result<>> check_progress(Fleet& fleet, VmRestarts restarts, const DataLossS
   for (const SimulatedHost& host : fleet.hosts) {
     CO_RETURN_IF_ERROR(co_await run_command(fleet, "UncordonHost", host.get_name()));
   }
-  std::vector<Task<Result<>>> vm_checks;
-  for (auto& [name, vm] : fleet.vms) {
-    vm_checks.push_back(check_and_stop_vm(fleet, vm, vm.is_reserved ? VmRestarts::kAllowed : restarts));
-  }
-  CO_RETURN_IF_ERROR(co_await run_all(std::move(vm_checks)));
-  CO_ASSIGN_OR_RETURN(const auto verification,
-                      co_await retry_until_success([&] { return compare_all_replicas(fleet); }));
-  if (verification.mismatched_log_count() > 0) {
-    co_return make_error(ErrorCode::kCorruption, "violation: replicas differ: {}",
-                         verification.ShortDebugString());
+  CO_RETURN_IF_ERROR(co_await check_vms_and_replicas(fleet, restarts));
+  if (inject_final_fault) {
+    recovery.cancel_all();
+    CO_RETURN_IF_ERROR(co_await inject_final_fault());
+    CO_RETURN_IF_ERROR(co_await check_vms_and_replicas(fleet, VmRestarts::kAllowed));
   }
   CO_RETURN_IF_ERROR(co_await delete_everything(fleet));
   co_return co_await retry_until_success([&] { return check_fleet_is_empty(fleet); });
@@ -381,10 +391,11 @@ Task<Result<std::string>> wait_until_vm_runs(Fleet& fleet, VmOracle& vm) {
 }
 
 Result<> check_recovery(Fleet& fleet, VmRestarts restarts, const DataLossServers& data_loss_servers,
-                        const RecordCheck& check_records) {
+                        const RecordCheck& check_records, const FinalFault& inject_final_fault) {
   RETURN_IF_ERROR(fleet.get_verdict());
   fleet.end_faults();
-  Result<> progress = fleet.run(check_progress(fleet, restarts, data_loss_servers, check_records));
+  Result<> progress =
+      fleet.run(check_progress(fleet, restarts, data_loss_servers, check_records, inject_final_fault));
   RETURN_IF_ERROR(fleet.get_verdict());
   return progress;
 }
