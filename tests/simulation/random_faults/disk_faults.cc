@@ -2,6 +2,7 @@
 
 #include "base/common/log.h"
 #include "protocol/limits.h"
+#include "replication/repair/repair.h"
 #include "tests/simulation/random_faults/fault_context.h"
 #include "tests/support/cluster/machine_snapshot.h"
 
@@ -37,6 +38,30 @@ Task<bool> is_pool_healthy(Fleet& fleet) {
   co_return true;
 }
 
+// The controller cannot tell a record that a rollback has left on one replica from one that was never
+// acknowledged, so the pool counts as healthy before the next owner has copied it.
+Task<bool> lacks_records_of_peers(Fleet& fleet, size_t server_index) {
+  SimulatedStorage& storage = fleet.storage;
+  std::map<LogId, wire::Position> last_positions;
+  // The server itself comes last, so that it has received the records that were in flight.
+  for (size_t step = 1; step <= storage.get_server_count(); ++step) {
+    const size_t index = (server_index + step) % storage.get_server_count();
+    const auto replicas = co_await repair::list_logs(storage.get_admin_pool(), storage.get_server(index));
+    if (!replicas) {
+      co_return true;
+    }
+    for (const repair::ReplicaSummary& replica : *replicas) {
+      wire::Position& position = last_positions[replica.log_id];
+      if (index == server_index && replica.last < position) {
+        log_info("a damaged server lacks records: server_index={} log_id={}", index, replica.log_id);
+        co_return true;
+      }
+      position = std::max(position, replica.last);
+    }
+  }
+  co_return false;
+}
+
 // Returns the only server whose data may be damaged now, or nullopt if every damage has been repaired.
 // Precondition: the caller holds damage_mutex.
 Task<std::optional<size_t>> find_damaged_server(FaultContext& context) {
@@ -47,8 +72,14 @@ Task<std::optional<size_t>> find_damaged_server(FaultContext& context) {
     is_repaired = is_repaired && !damage.has_second_daemon &&
                   (damage.is_visible || co_await is_replaced(context.fleet, damage.server));
   }
-  if (!is_repaired || (needs_healthy_pool && !co_await is_pool_healthy(context.fleet))) {
-    co_return context.fleet.storage.get_server_index(context.damages.back().server);
+  if (context.damages.empty()) {
+    co_return std::nullopt;
+  }
+  const Damage& latest = context.damages.back();
+  const size_t index = context.fleet.storage.get_server_index(latest.server);
+  if (!is_repaired || (needs_healthy_pool && !co_await is_pool_healthy(context.fleet)) ||
+      (latest.is_visible && !latest.is_repaired && co_await lacks_records_of_peers(context.fleet, index))) {
+    co_return index;
   }
   for (Damage& damage : context.damages) {
     damage.is_repaired = true;
