@@ -45,5 +45,42 @@ TEST_F(DiskOracleTest, BootMayLoseOnlyUnflushedWritesAndTheyNeverReturn) {
   EXPECT_ERROR(check_read(unflushed), ErrorCode::kCorruption);
 }
 
+TEST_F(DiskOracleTest, RevertAllowsOnlyTheSnapshotsContents) {
+  const Buffer snapshot = write_block();
+  const Buffer abandoned = write_block();
+  oracle.record_replacement();
+  oracle.record_restored_data(kRange.offset, snapshot.as_string_view());
+  const Buffer late = oracle.generate_data(oracle.begin_write(kRange, /*is_discard=*/false));
+  oracle.record_boot();
+
+  for (const Buffer& wrong : {abandoned, late, generate_image_data(kRange)}) {
+    EXPECT_ERROR(check_read(wrong), ErrorCode::kCorruption);
+  }
+  EXPECT_OK(check_read(snapshot));
+}
+
+TEST_F(DiskOracleTest, PermittedLossCoversOneBootOneRangeAndOnlyTheWritesThatAReplicaMissed) {
+  const Buffer overwritten = write_block();
+  const Buffer replicated = write_block();
+  oracle.complete_flush(oracle.begin_flush());
+  oracle.record_full_replication();
+  write_block();
+  oracle.complete_flush(oracle.begin_flush());
+  oracle.permit_loss({kRange.end(), kBlockSize});
+  oracle.record_boot();
+  EXPECT_ERROR(check_read(replicated), ErrorCode::kCorruption);
+
+  oracle.permit_loss(kRange);
+  oracle.record_boot();
+  EXPECT_ERROR(check_read(overwritten), ErrorCode::kCorruption);
+  EXPECT_OK(check_read(replicated));
+  EXPECT_EQ(oracle.get_lost_sector_count(), kRange.length / kSectorSize);
+
+  write_block();
+  oracle.complete_flush(oracle.begin_flush());
+  oracle.record_boot();
+  EXPECT_ERROR(check_read(replicated), ErrorCode::kCorruption);
+}
+
 }  // namespace
 }  // namespace handoff::sim

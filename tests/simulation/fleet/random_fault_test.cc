@@ -108,6 +108,22 @@ RunConfig generate_disk_change_config(uint64_t seed) {
   return config;
 }
 
+TEST(FleetCoverageTest, EachDiskChangeCompletesAndARecoveryLosesFlushedWrites) {
+  std::set<std::string> zero_count_names{"disks.resizes",     "disks.reverts",         "disks.clones",
+                                         "disks.flattenings", "losses.recovered_logs", "losses.sectors"};
+  for (const uint64_t seed : list_seeds(40)) {
+    RunConfig config = generate_disk_change_config(seed);
+    config.has_data_loss = true;
+    RunReport report = run_random_faults(config);
+    ASSERT_OK(report.verdict) << "seed=" << seed;
+    std::erase_if(zero_count_names, [&](const std::string& name) { return report.counts[name] > 0; });
+    if (zero_count_names.empty()) {
+      break;
+    }
+  }
+  EXPECT_EQ(zero_count_names, std::set<std::string>());
+}
+
 class DiskChangeMutationTest : public testing::TestWithParam<const char*> {};
 
 TEST_P(DiskChangeMutationTest, OracleDetectsTheRemovedGuard) {

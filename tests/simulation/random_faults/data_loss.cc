@@ -90,6 +90,11 @@ Task<Result<>> DataLoss::recover_logs() {
     }
     co_await sleep_for(wire::kReportInterval);
   }
+  // Two virtual servers wait for a third, although one of them has every write, so this excuses no loss.
+  for (size_t index = 0; index < 2 && fleet_.storage.get_options(0).platform == wire::PLATFORM_VIRTUAL;
+       ++index) {
+    std::ignore = co_await fleet_.accept_loss_of_server(servers_[index]->get_name());
+  }
 
   co_await sleep_for(kLossDetectionDuration);
   for (auto& [name, vm] : fleet_.vms) {
