@@ -289,7 +289,12 @@ Task<Result<>> LogManager::fence_released_disks(LogId log_id, Epoch final_epoch)
 
 Task<Result<>> LogManager::delete_replicas(LogId log_id) {
   co_await inventory_.sync();
-  const stored::Log& log = inventory_.logs.at(log_id).record;
+  // retry_deletions also repeats an attempt that was running, and has since succeeded.
+  const auto entry = inventory_.logs.find(log_id);
+  if (entry == inventory_.logs.end() || !entry->second.record.is_deleted()) {
+    co_return {};
+  }
+  const stored::Log& log = entry->second.record;
   std::vector<ServerId> server_ids = list_member_ids(log);
   std::ranges::copy(decode_ids<ServerId>(log.nonmember_ids()), std::back_inserter(server_ids));
   std::ranges::copy_if(decode_ids<ServerId>(log.removed_ids()), std::back_inserter(server_ids),

@@ -39,6 +39,8 @@ class LogManager {
   // Deletes an ownership log. On success no holder of one of its epochs can serve the group's disks, and
   // their next owner gets a higher epoch. Only for OwnershipAuthority, under the group's lock.
   Task<Result<>> delete_log_at_quorum(LogId log_id);
+  // Ends the backoff of the deletions that have failed on a server.
+  void retry_deletions() { deletions_.retry_all(); }
 
   // Returns the OK replies, at least a quorum of the newest membership. Fails with kNotFound if a server has
   // deleted the log.

@@ -59,6 +59,9 @@ void ShardRecovery::handle_online_shard(const StorageServer& server, const wire:
     return;
   }
   scanner_.invalidate_listing(server.get_id());
+  if (previous.offline_time) {
+    repair_.retry_repairs();
+  }
   if (server.record.status().untrusted_replica_count() > 0 || state.generation != previous.generation ||
       previous.offline_time) {
     for (const LogId log_id : list_shard_logs(server, witness.shard_index())) {

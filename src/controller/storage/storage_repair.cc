@@ -104,6 +104,8 @@ void StorageRepair::request_replacement(LogId log_id, const StorageServer& membe
 }
 
 void StorageRepair::retry_repairs() {
+  // A catch-up may need the space of the logs that were deleted during its server's outage.
+  logs_.retry_deletions();
   for (auto& [key, queue] : queues_) {
     queue.retry_all();
   }

@@ -297,6 +297,9 @@ Task<Result<>> CatchUpPass::write_page(wire::TrafficClass traffic_class, engine:
   if (page.extents.empty()) {
     co_return {};
   }
+  if (stops_at_shortage_ && get_total_size(page.payload) > 0 && context_.engine.is_space_short()) {
+    co_return make_error(ErrorCode::kNoSpace, "space is short: log_id={}", log_id_);
+  }
   if (!replica_.is_partly_copied()) {
     store_cursor(0);
   } else if (CopyCursor cursor = replica_.get_attributes().copy_cursor();

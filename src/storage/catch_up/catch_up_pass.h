@@ -25,10 +25,12 @@ class CatchUpPass {
   // From now on, each page is read from the source whose window admits it first. `source` is used only
   // while it answers, and if it has applied the position that the pass copies.
   void add_second_source(wire::StorageServer source);
+  // From now on, a page with data fails with kNoSpace while Engine::is_space_short().
+  void stop_at_shortage() { stops_at_shortage_ = true; }
   // Copies changed extents until get_cost() reaches max_cost, with as many pages in flight as the source's
   // window admits. Returns whether none remain.
   Task<Result<bool>> copy_pages(wire::TrafficClass traffic_class, uint64_t max_cost);
-  // Copies only the zero extents, so that a full server frees the space that a later pass needs.
+  // Copies only the zero extents, so that a server without space frees the space that a later pass needs.
   Task<Result<>> copy_discards();
   // Copies the tail, and durably installs the snapshot if it is still more advanced than the replica.
   Task<Result<>> install_snapshot();
@@ -85,6 +87,7 @@ class CatchUpPass {
   ExportClient export_;
   std::optional<ExportClient> second_export_;
   bool is_second_source_usable_ = false;
+  bool stops_at_shortage_ = false;
   // Null if the replica needs only the tail.
   std::unique_ptr<engine::Import> import_;
   // Both as of begin_export.

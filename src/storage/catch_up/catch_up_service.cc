@@ -1,6 +1,7 @@
 #include "storage/catch_up/catch_up_service.h"
 
 #include "base/io/race.h"
+#include "protocol/catalog_ids.h"
 
 namespace handoff::storage {
 namespace {
@@ -8,6 +9,8 @@ namespace {
 constexpr uint64_t kShortPassCost = 4 * kMiB;
 constexpr int kMaxPassCount = 16;
 constexpr Duration kMaxResponseDelay = 30s;
+constexpr Duration kShortageGracePeriod = 10s;
+constexpr Duration kShortagePollInterval = 100ms;
 constexpr std::array<wire::TrafficClass, wire::CatchUpUrgency_ARRAYSIZE> kClassByUrgency{
     wire::TRAFFIC_CLASS_REPAIR, wire::TRAFFIC_CLASS_WRITEBACK, wire::TRAFFIC_CLASS_GUEST};
 
@@ -102,12 +105,20 @@ Task<Result<>> CatchUpService::run_transfer(wire::CatchUpRequest request) {
     const bool can_wait = request.urgency() == wire::CATCH_UP_URGENCY_NONE && pass_count > 0;
     CatchUpPass pass(context_, *replicas_.find_entry(log_id), request.source(),
                      can_wait ? wire::TRAFFIC_CLASS_REPAIR : wire::TRAFFIC_CLASS_GUEST);
+    const bool stops_at_shortage = should_stop_at_shortage(request);
+    if (stops_at_shortage) {
+      pass.stop_at_shortage();
+    }
     CO_RETURN_IF_ERROR(co_await pass.begin_export(transfer.traffic_class));
     auto result = co_await run_pass(transfer, pass);
     const bool is_full = !result && result.error().code == ErrorCode::kNoSpace;
     const Result<> discarded = is_full ? co_await pass.copy_discards() : Result<>();
     pass.end_exports(scope_);
     CO_RETURN_IF_ERROR(discarded);
+    if (is_full && stops_at_shortage) {
+      co_await wait_for_space(transfer);
+      continue;
+    }
     CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> cost, std::move(result));
     if (!cost) {
       co_await acquire_long_permit(transfer);
@@ -165,6 +176,26 @@ Task<> CatchUpService::acquire_long_permit(Transfer& transfer) {
     transfer.permit.reset();
     transfer.permit = co_await long_transfer_limit_.acquire();
   }
+}
+
+bool CatchUpService::should_stop_at_shortage(const wire::CatchUpRequest& request) {
+  if (!context_.engine.is_space_short()) {
+    shortage_deadline_ = kNoDeadline;
+  }
+  return request.urgency() == wire::CATCH_UP_URGENCY_NONE && !wire::is_catalog_log_id(request.log_id()) &&
+         replicas_.find_entry(LogId(request.log_id()))->is_member() && get_time() < shortage_deadline_;
+}
+
+Task<> CatchUpService::wait_for_space(Transfer& transfer) {
+  transfer.permit.reset();
+  shortage_deadline_ = std::min(shortage_deadline_, get_time() + kShortageGracePeriod);
+  const TimePoint deadline = shortage_deadline_;
+  do {
+    co_await sleep_for(kShortagePollInterval);
+  } while (context_.engine.is_space_short() && get_time() < deadline);
+  Semaphore& limit =
+      transfer.is_long ? long_transfer_limit_ : transfer_limits_.at(transfer.request.urgency());
+  transfer.permit = co_await limit.acquire();
 }
 
 }  // namespace handoff::storage

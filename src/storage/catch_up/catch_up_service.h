@@ -40,6 +40,11 @@ class CatchUpService {
   // Returns the cost of the pass, or nullopt if it was abandoned because it has to wait for a long transfer.
   Task<Result<std::optional<uint64_t>>> run_pass(Transfer& transfer, CatchUpPass& pass);
   Task<> acquire_long_permit(Transfer& transfer);
+  // A member that has missed writes may have missed the deletions and discards that made room for them too.
+  // Unless a quorum needs it, it therefore copies no data during the first seconds of a shortage.
+  bool should_stop_at_shortage(const wire::CatchUpRequest& request);
+  // Returns when the shortage or its grace period has ended. Other transfers use the permit meanwhile.
+  Task<> wait_for_space(Transfer& transfer);
 
   ShardContext& context_;
   ReplicaTable& replicas_;
@@ -49,6 +54,8 @@ class CatchUpService {
                                                                          Semaphore(32)};
   Semaphore long_transfer_limit_{4};
   std::map<LogId, TransferHandle> transfers_;
+  // The end of the grace period, or kNoDeadline if no transfer has met the current shortage.
+  TimePoint shortage_deadline_ = kNoDeadline;
   TaskScope scope_;
 };
 

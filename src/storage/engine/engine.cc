@@ -172,8 +172,13 @@ class LogStructuredEngine final : public Engine {
                                               std::move(data), sequence);
   }
 
+  void set_corruption_handler(std::function<void(LogId, ByteRange)> handler) override {
+    state_.on_corruption = std::move(handler);
+  }
+
   uint64_t get_durable_counter() const override { return state_.writer.get_head().durable_counter; }
   bool is_full() const override { return admission_.is_full(); }
+  bool is_space_short() const override { return growth_limiter_.get_growth_allowance().has_value(); }
   std::vector<LogId> list_refused_logs() override { return growth_limiter_.list_refused_logs(); }
   uint64_t get_batch_target_size() const override { return state_.writer.get_target_size(); }
   uint64_t get_max_urgent_batch_size() const override { return state_.writer.get_max_urgent_size(); }

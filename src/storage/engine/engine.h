@@ -105,7 +105,9 @@ class Engine {
   virtual uint64_t get_durable_counter() const = 0;
   // Only reserved space is left: clients must start no new record that contains data.
   virtual bool is_full() const = 0;
-  // Space is short, and the same applies to these logs, which have grown the most since then.
+  // Whether the free space and the garbage that can be collected are below SpaceLevel::kLow.
+  virtual bool is_space_short() const = 0;
+  // Space is short, and is_full applies to these logs, which have grown the most since then.
   virtual std::vector<LogId> list_refused_logs() = 0;
   // The payload that the device transfers in about 1 ms. A larger record delays other logs' commits.
   virtual uint64_t get_batch_target_size() const = 0;

@@ -31,7 +31,7 @@ TEST_F(FullReplicaTest, AppliesTheDiscardsThatItMissed) {
   write_next_record({0, 1}, {kGiB, 48 * kMiB}, 0);
   write_next_record({0, 1}, {0, kBlockSize}, 1);
 
-  EXPECT_EQ(admin.run(repair::synchronize_log(pool, log)).value().failed_server_ids.size(), 1);
+  EXPECT_EQ(admin.run(repair::synchronize_log(pool, log)).value().failed_server_ids.size(), 0);
   simulation.run_for(3s);
   EXPECT_FALSE(storage.get_status(2).is_full());
   EXPECT_EQ(admin.run(repair::synchronize_log(pool, log)).value().failed_server_ids.size(), 0);

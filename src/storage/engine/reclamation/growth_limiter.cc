@@ -13,7 +13,7 @@ constexpr int64_t kMinAllowanceDivisor = 8;
 }  // namespace
 
 void GrowthLimiter::record_append(LogId log_id) {
-  if (!get_growth_allowance()) {
+  if (!engine_.options.limits_growth || !get_growth_allowance()) {
     initial_sizes_.clear();
     highest_growth_.clear();
   } else if (!initial_sizes_.contains(log_id) && !wire::is_catalog_log_id(log_id)) {
@@ -44,7 +44,7 @@ std::vector<LogId> GrowthLimiter::list_refused_logs() {
 
 std::optional<int64_t> GrowthLimiter::get_growth_allowance() const {
   const SegmentPool& segments = engine_.segments;
-  if (!engine_.options.limits_growth || segments.is_free_space_unknown()) {
+  if (segments.is_free_space_unknown()) {
     return std::nullopt;
   }
   const auto reserve_bytes = static_cast<int64_t>(segments.get_reserve_bytes());

@@ -16,6 +16,8 @@ class GrowthLimiter {
   void record_append(LogId log_id);
   // In descending order of growth.
   std::vector<LogId> list_refused_logs();
+  // Returns nullopt without a shortage.
+  std::optional<int64_t> get_growth_allowance() const;
 
  private:
   struct Growth {
@@ -23,8 +25,6 @@ class GrowthLimiter {
     LogId log_id;
   };
 
-  // Returns nullopt without a shortage.
-  std::optional<int64_t> get_growth_allowance() const;
   void update_growth();
 
   EngineState& engine_;
