@@ -115,6 +115,7 @@ Shard::Shard(Runtime& runtime, ShardLocation location, std::unique_ptr<FileSyste
 void Shard::start_serving() {
   serving_.set_value(true);
   verifier_.start_verifying();
+  engine_->set_corruption_handler(std::bind_front(&Scrubber::schedule_repair, &scrubber_));
 }
 
 wire::ServerWitness Shard::get_witness() const {

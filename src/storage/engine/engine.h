@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "base/io/runtime.h"
@@ -100,6 +101,9 @@ class Engine {
   // Durably replaces sectors with `data`, which a peer read at `sequence` or later. A sector is kept if its
   // local version is newer than both `sequence` and the peer's.
   virtual Task<Result<>> repair_extents(LogId log_id, ExtentData data, Sequence sequence) = 0;
+  // `handler` gets the corrupt sectors that background work finds. Their segment cannot be reclaimed until a
+  // repair or a write replaces them.
+  virtual void set_corruption_handler(std::function<void(LogId, ByteRange)> handler) = 0;
 
   // The number of syncs that made a mutation durable. Neither a restart nor background work changes it.
   virtual uint64_t get_durable_counter() const = 0;

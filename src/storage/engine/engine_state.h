@@ -41,6 +41,7 @@ struct EngineState : EngineContext {
   MapUsageTable map_usage;
   ReadScheduler read_scheduler{options.device_activity->users};
   std::set<LogId> torn_log_ids;
+  std::function<void(LogId, ByteRange)> on_corruption = [](LogId /*log_id*/, ByteRange /*range*/) {};
 };
 
 // Factors for is_index_backlog_below. Idle-time work and bulk traffic stop first, so that they delay nothing

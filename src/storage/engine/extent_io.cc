@@ -9,11 +9,13 @@ namespace {
 // A read with more device requests than this waits for the shard's permits for scattered reads.
 constexpr size_t kMaxUnqueuedRequestCount = 4;
 
-// An I/O error is damage of these blocks only if the device can still write. Otherwise the engine faults.
+// An I/O error is damage of these blocks only if the device can write and read others. Otherwise the engine
+// faults.
 Task<Result<Buffer>> repeat_failed_read(EngineState& engine, ByteRange blocks) {
   CO_RETURN_IF_ERROR(co_await engine.writer.test_write());
   Result<Buffer> result = co_await engine.segments.read_blocks(blocks.offset, blocks.length);
   if (!result && result.error().code == ErrorCode::kIoError) {
+    CO_RETURN_IF_ERROR(co_await engine.writer.test_device());
     result.error().code = ErrorCode::kCorruption;
   }
   co_return result;
@@ -155,6 +157,16 @@ class ExtentReader {
 };
 
 }  // namespace
+
+std::vector<StoredExtent> split_into_blocks(const StoredExtent& extent) {
+  std::vector<StoredExtent> parts;
+  for (uint64_t offset = extent.range.offset; offset < extent.range.end();
+       offset = parts.back().range.end()) {
+    const Address address = extent.address + (offset - extent.range.offset);
+    parts.push_back(extent.clip_to(offset, offset + kBlockSize - address % kBlockSize));
+  }
+  return parts;
+}
 
 Task<std::vector<Result<Buffer>>> read_each_extent(EngineState& engine, std::span<const StoredExtent> extents,
                                                    wire::TrafficClass traffic_class) {

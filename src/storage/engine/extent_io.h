@@ -9,6 +9,9 @@ namespace handoff::engine {
 // Reading a gap of this size costs as much as a second request.
 inline constexpr uint64_t kMaxReadGap = 16 * kKiB;
 
+// Splits `extent` at the block boundaries of the data log, where its checksums apply.
+std::vector<StoredExtent> split_into_blocks(const StoredExtent& extent);
+
 // Returns the verified data of each extent; an empty buffer for one without data. kUnavailable means that
 // the location is outdated, and kCorruption that the data fails its checksum or is unreadable on a working
 // device. A bulk class waits for its share of the device.

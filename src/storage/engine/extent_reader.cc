@@ -48,17 +48,6 @@ std::vector<VersionedExtent> fill_gaps(const ScanResult& scan, uint64_t offset) 
 // Only kCorruption implies that the stored bytes are damaged.
 bool is_damage(const Error& error) { return error.code == ErrorCode::kCorruption; }
 
-// Splits `extent` at the block boundaries of the data log, where its checksums apply.
-std::vector<StoredExtent> split_into_blocks(const StoredExtent& extent) {
-  std::vector<StoredExtent> parts;
-  for (uint64_t offset = extent.range.offset; offset < extent.range.end();
-       offset = parts.back().range.end()) {
-    const Address address = extent.address + (offset - extent.range.offset);
-    parts.push_back(extent.clip_to(offset, offset + kBlockSize - address % kBlockSize));
-  }
-  return parts;
-}
-
 Result<> append_result(ExtentData& data, VersionedExtent extent, Result<Buffer> result) {
   if (!result && !is_damage(result.error())) {
     return Failure(std::move(result.error()));

@@ -1,6 +1,8 @@
 #include <random>
 
+#include "base/common/scope_exit.h"
 #include "base/io/combinators.h"
+#include "tests/support/simulator/files/unreadable_block_runtime.h"
 #include "tests/support/simulator/seeds.h"
 #include "tests/unit/engine/engine_fixture.h"
 
@@ -83,18 +85,31 @@ TEST_P(EngineSpaceTest, DiscardsOnAFullPoolAreReclaimed) {
 
 // Nothing is written after the failed passes, so only the collector's timer can start another.
 TEST_P(EngineSpaceTest, CollectionResumesWithoutWritesAfterItsPassesHaveFailed) {
+  const auto unreadable_blocks = std::make_shared<sim::UnreadableBlocks>();
+  sim::UnreadableBlockRuntime runtime(node.get_runtime(), unreadable_blocks);
+  const ScopeExit close_engine([&] { engine.reset(); });
+  engine.reset();
+  ASSERT_OK_AND_ASSIGN(engine, node.run(open_test_engine(runtime, options)));
   uint64_t write_count = 0;
   while (write_data(get_range(write_count), write_count)) {
     ++write_count;
   }
-  disk.set_failing_read_count(SIZE_MAX);
+  // Only new blocks are readable. A device that fails every read would fault the engine.
+  for (auto& [path, offsets] : *unreadable_blocks) {
+    for (uint64_t offset = 0; path.ends_with(".segment") && offset < options.max_segment_size;
+         offset += kBlockSize) {
+      offsets.insert(offset);
+    }
+  }
   for (uint64_t index = 0; index < write_count; index += 2) {
     ASSERT_OK(node.run(commit_extent(*engine, kLogId, {get_range(index), ExtentKind::kZero})));
   }
   simulation.run_for(5s);
   ASSERT_GT(engine->get_statistics().used_bytes, 0.9 * engine->get_statistics().capacity_bytes);
 
-  disk.set_failing_read_count(0);
+  for (auto& [path, offsets] : *unreadable_blocks) {
+    offsets.clear();
+  }
   simulation.run_for(2min);
   EXPECT_LT(engine->get_statistics().used_bytes, 0.87 * engine->get_statistics().capacity_bytes);
   for (uint64_t index = 1; index < write_count; index += 2) {

@@ -46,7 +46,12 @@ Task<Result<Buffer>> BatchReader::read_blocks(Address address, uint64_t size) {
   if (address < buffer_address_ || address + size > buffer_address_ + buffer_.size()) {
     const uint64_t read_ahead_size =
         should_read_ahead_ ? std::min(kReadAheadSize, get_remaining_size(address)) : 0;
-    CO_ASSIGN_OR_RETURN(buffer_, co_await segments_.read_blocks(address, std::max(size, read_ahead_size)));
+    Result<Buffer> blocks = co_await segments_.read_blocks(address, std::max(size, read_ahead_size));
+    // The unreadable block may be one that was only read ahead.
+    if (!blocks && blocks.error().code == ErrorCode::kIoError && read_ahead_size > size) {
+      blocks = co_await segments_.read_blocks(address, size);
+    }
+    CO_ASSIGN_OR_RETURN(buffer_, std::move(blocks));
     buffer_address_ = address;
   }
   co_return buffer_.slice(address - buffer_address_, size);

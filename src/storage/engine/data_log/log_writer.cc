@@ -66,11 +66,28 @@ Task<Result<>> LogWriter::wait_for_all_streams() {
 }
 
 Task<Result<>> LogWriter::test_write() {
+  return write_empty_operation([](const format::Operation& /*written*/, Address /*address*/) {});
+}
+
+Task<Result<>> LogWriter::test_device() {
+  // The callback outlives a cancellation.
+  const auto payload_address = std::make_shared<Address>();
+  CO_RETURN_IF_ERROR(
+      co_await write_empty_operation([payload_address](const format::Operation& /*written*/,
+                                                       Address address) { *payload_address = address; }));
+  // At least the batch's header precedes the payload.
+  const Result<Buffer> block = co_await segments_.read_blocks(*payload_address - kBlockSize, kBlockSize);
+  if (!block && block.error().code == ErrorCode::kIoError) {
+    context_.fault_on_error(Failure(block.error()));
+  }
+  co_return context_.status;
+}
+
+Task<Result<>> LogWriter::write_empty_operation(DurableCallback on_durable) {
   format::Operation operation;
   operation.mutable_rewrite();
   const uint64_t stream_id = context_.runtime.generate_random() | 1;
-  submit_operation(stream_id, std::move(operation), {}, wire::TRAFFIC_CLASS_GUEST,
-                   [](const format::Operation& /*written*/, Address /*address*/) {});
+  submit_operation(stream_id, std::move(operation), {}, wire::TRAFFIC_CLASS_GUEST, std::move(on_durable));
   return wait_until_durable(stream_id, wire::TRAFFIC_CLASS_GUEST);
 }
 

@@ -31,6 +31,8 @@ class LogWriter {
   Task<Result<>> wait_for_all_streams();
   // Writes an operation without an effect, and waits until it is durable.
   Task<Result<>> test_write();
+  // Also reads a block of that batch back. Either failure faults the engine.
+  Task<Result<>> test_device();
   // Delays a bulk read of `size` bytes until the bulk writes have had their share of the device.
   Task<Result<>> wait_for_read_share(wire::TrafficClass traffic_class, uint64_t size);
 
@@ -69,6 +71,7 @@ class LogWriter {
     uint64_t last_sequence = 0;
   };
 
+  Task<Result<>> write_empty_operation(DurableCallback on_durable);
   Task<Result<>> dispatch_batches();
   // Returns the class of the next operation that can start a batch.
   std::optional<wire::TrafficClass> select_class() const;

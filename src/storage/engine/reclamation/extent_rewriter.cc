@@ -28,17 +28,12 @@ Task<Result<>> ExtentRewriter::rewrite_extents(LogKey owner, IndexView view, Map
   while (!extents.empty()) {
     const std::span<const StoredExtent> group = extents.first(count_extents_to_read(extents));
     extents = extents.subspan(group.size());
-    const std::vector<Result<Buffer>> results =
-        co_await read_each_extent(engine_, group, get_traffic_class());
-    for (size_t index = 0; index < group.size(); ++index) {
-      const StoredExtent& extent = group[index];
-      if (!check_readable(results[index])) {
-        continue;
-      }
+    const ExtentContents contents = co_await read_intact_parts(owner.log_id, group);
+    for (const auto& [extent, data] : contents) {
       for (uint64_t offset = extent.range.offset; offset < extent.range.end();) {
         const ByteRange part =
             page.originals.emplace_back(extent.clip_to(offset, offset + page_size - page.size)).range;
-        page.payload.push_back(results[index]->slice(offset - extent.range.offset, part.length));
+        page.payload.push_back(data.slice(offset - extent.range.offset, part.length));
         page.size += part.length;
         offset = part.end();
         if (page.size == page_size || page.originals.size() == kMaxRewrittenExtentCount) {
@@ -85,6 +80,33 @@ Task<> ExtentRewriter::yield_to_delayed_writes() {
     co_await sleep_for(std::min(step_duration, flow::kCollectionPollInterval));
   }
   step_start_time_ = get_time();
+}
+
+Task<ExtentRewriter::ExtentContents> ExtentRewriter::read_intact_parts(
+    LogId log_id, std::span<const StoredExtent> extents) {
+  ExtentContents contents;
+  std::vector<Result<Buffer>> results = co_await read_each_extent(engine_, extents, get_traffic_class());
+  for (size_t index = 0; index < extents.size(); ++index) {
+    const StoredExtent& extent = extents[index];
+    if (results[index] || results[index].error().code != ErrorCode::kCorruption) {
+      if (check_readable(results[index])) {
+        contents.emplace_back(extent, std::move(*results[index]));
+      }
+      continue;
+    }
+    // A device error fails a whole request, so the extent is read alone, and then each of its blocks.
+    const std::vector<StoredExtent> parts =
+        extents.size() > 1 ? std::vector{extent} : split_into_blocks(extent);
+    if (extents.size() == 1 && parts.size() == 1) {
+      log_warning("garbage collection found corrupt data: {}", results[index].error().message);
+      engine_.on_corruption(log_id, extent.range);
+      continue;
+    }
+    for (const StoredExtent& part : parts) {
+      std::ranges::move(co_await read_intact_parts(log_id, {&part, 1}), std::back_inserter(contents));
+    }
+  }
+  co_return contents;
 }
 
 Task<Result<>> ExtentRewriter::submit_page(LogKey owner, IndexView view, MapId map_id, Page page) {

@@ -5,8 +5,8 @@
 namespace handoff::engine {
 
 // Copies live data to the head of the log, for garbage collection and defragmentation. Once a copy is
-// durable, the index or the tail points to it, unless the original has been replaced. Unreadable data stays
-// where it is until a repair or a write replaces it.
+// durable, the index or the tail points to it, unless the original has been replaced. A corrupt block is
+// reported, and stays where it is until a repair or a write replaces it.
 class ExtentRewriter {
  public:
   // Adds the size of each copy to copied_bytes.
@@ -32,6 +32,10 @@ class ExtentRewriter {
     uint64_t size = 0;
   };
 
+  using ExtentContents = std::vector<std::pair<StoredExtent, Buffer>>;
+
+  // Leaves out the corrupt blocks, and the extents whose location is outdated.
+  Task<ExtentContents> read_intact_parts(LogId log_id, std::span<const StoredExtent> extents);
   Task<Result<>> submit_page(LogKey owner, IndexView view, MapId map_id, Page page);
   Task<Result<>> submit_copy(LogKey owner, std::span<const VersionedExtent> extents, BufferList payload,
                              std::function<void(const StoredExtent& payload)> on_durable);

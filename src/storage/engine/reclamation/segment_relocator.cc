@@ -110,6 +110,10 @@ Task<Result<>> SegmentRelocator::relocate_tail_records(SegmentId segment_id) {
 // Returns nullopt at the end of the segment's readable batches.
 Task<std::optional<StoredBatch>> SegmentRelocator::read_next_batch(BatchReader& reader, Address address) {
   Result<std::optional<StoredBatch>> batch = co_await reader.read_batch(address);
+  if (!batch && batch.error().code == ErrorCode::kIoError) {
+    // An engine fault ends the pass.
+    std::ignore = co_await engine_.writer.test_device();
+  }
   co_return check_readable(batch) ? std::move(*batch) : std::nullopt;
 }
 

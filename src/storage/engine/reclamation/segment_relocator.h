@@ -25,7 +25,7 @@ class SegmentRelocator {
   };
 
   Task<Result<>> relocate_tail_records(SegmentId segment_id);
-  static Task<std::optional<StoredBatch>> read_next_batch(BatchReader& reader, Address address);
+  Task<std::optional<StoredBatch>> read_next_batch(BatchReader& reader, Address address);
   void add_candidate(LogKey target, ByteRange range, Candidates& candidates) const;
   Task<Result<>> relocate_candidates(Candidates candidates, ByteRange addresses);
 
