@@ -14,6 +14,8 @@ constexpr Duration kReopenInterval = 5s;
 constexpr Duration kDirectoryCheckInterval = 1s;
 // Longer than the release of the index's reserve takes.
 constexpr int kFullCheckCount = 3;
+// An outage of the device may end between an attempt and the test that follows it.
+constexpr int kDamagingOpenCount = 3;
 
 std::shared_ptr<BootRecord> open_boot_record(const ServerOptions& options, const ShardLocation& location) {
   if (options.open_boot_record) {
@@ -130,8 +132,9 @@ Task<Result<>> ShardSupervisor::open_shard() {
                          shard.error().message);
   }
   if (!shard) {
-    co_return Failure(classify_open_error(std::move(shard.error())));
+    co_return Failure(co_await classify_repeated_error(classify_open_error(std::move(shard.error()))));
   }
+  unreadable_open_count_ = 0;
   shard_ = std::move(*shard);
   location_.is_new = false;
   lost_counter_.reset();
@@ -142,6 +145,19 @@ Task<Result<>> ShardSupervisor::open_shard() {
     shard_->start_serving();
   }
   co_return {};
+}
+
+Task<Error> ShardSupervisor::classify_repeated_error(Error error) {
+  FileSystem& file_system = runtime_.get_file_system();
+  // The index may have a device of its own.
+  const bool is_unreadable =
+      co_await is_error_on_working_device(file_system, location_.directory + "/data", error) &&
+      co_await is_error_on_working_device(file_system, location_.directory + "/index", error);
+  unreadable_open_count_ = is_unreadable ? unreadable_open_count_ + 1 : 0;
+  if (unreadable_open_count_ >= kDamagingOpenCount) {
+    error.code = ErrorCode::kCorruption;
+  }
+  co_return error;
 }
 
 Task<Result<>> ShardSupervisor::reset_shard() {

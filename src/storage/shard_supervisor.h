@@ -37,6 +37,8 @@ class ShardSupervisor {
   // Returns kNoSpace once the file system has been full for some time.
   Task<Result<>> wait_for_lack_of_space();
   Task<Result<>> open_shard();
+  // Returns `error` as kCorruption if successive attempts have failed with EIO on a working device.
+  Task<Error> classify_repeated_error(Error error);
   Task<Result<>> reset_shard();
   Task<> supervise_shard();
   Task<Result<>> serve_until_failure();
@@ -57,6 +59,8 @@ class ShardSupervisor {
   // The highest counter of state that is lost, until a new generation has recorded that.
   std::optional<uint64_t> lost_counter_;
   std::optional<Error> fault_;
+  // The successive attempts to open the shard that have failed with EIO on a working device.
+  int unreadable_open_count_ = 0;
   bool is_serving_ = false;
   Future<Result<>> first_open_;
   Future<bool> reset_request_;

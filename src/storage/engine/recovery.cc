@@ -57,6 +57,14 @@ class LogReplay {
       record_dropped_batch(batch);
     }
     CO_RETURN_IF_ERROR(co_await record_unreachable_batches(later_headers, end.batch_count));
+    // A skipped block may have been the only proof of a corrupt batch, whose logs are unknown.
+    if (reader_.get_skipped_block_count() > 0) {
+      log_warning("skipped unreadable blocks after the end of the data log: directory={} block_count={}",
+                  engine_.options.directory, reader_.get_skipped_block_count());
+      for (const auto& [key, log] : engine_.catalog.get_logs()) {
+        engine_.torn_log_ids.insert(key.log_id);
+      }
+    }
     co_return head_;
   }
 

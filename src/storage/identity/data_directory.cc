@@ -20,17 +20,39 @@ Result<> ignore_missing_path(Result<> result) {
   return !result && result.error().code == ErrorCode::kNotFound ? Result<>() : std::move(result);
 }
 
+// RocksDB keeps only the text of an errno.
+bool has_error_number(const Error& error, int error_number) {
+  return error.code == ErrorCode::kIoError &&
+         error.message.find(std::generic_category().message(error_number)) != std::string::npos;
+}
+
+Task<Result<>> write_and_read_block(FileSystem& file_system, std::string path) {
+  CO_ASSIGN_OR_RETURN(const auto file,
+                      co_await file_system.open_file(std::move(path), {.create = true, .direct = true}));
+  Buffer block = Buffer::allocate_aligned(kBlockSize);
+  std::ranges::fill(block.as_span(), std::byte{1});
+  CO_RETURN_IF_ERROR(co_await file->write_durably_at(0, {block}));
+  CO_RETURN_IF_ERROR(co_await file->read_at(0, Buffer::allocate_aligned(kBlockSize)));
+  co_return {};
+}
+
 }  // namespace
 
-// RocksDB keeps only the text of an errno.
 Error classify_open_error(Error error) {
-  for (const int error_number : {EBADMSG, EUCLEAN}) {
-    if (error.code == ErrorCode::kIoError &&
-        error.message.find(std::generic_category().message(error_number)) != std::string::npos) {
-      error.code = ErrorCode::kCorruption;
-    }
+  if (has_error_number(error, EBADMSG) || has_error_number(error, EUCLEAN)) {
+    error.code = ErrorCode::kCorruption;
   }
   return error;
+}
+
+Task<bool> is_error_on_working_device(FileSystem& file_system, std::string directory, Error error) {
+  if (!has_error_number(error, EIO)) {
+    co_return false;
+  }
+  const std::string path = directory + "/device-test";
+  const Result<> tested = co_await write_and_read_block(file_system, path);
+  const Result<> removed = co_await file_system.remove_file(path);
+  co_return tested.has_value() && removed.has_value();
 }
 
 Task<Result<ServerIdentity>> DataDirectory::load_identity() const {
@@ -38,6 +60,12 @@ Task<Result<ServerIdentity>> DataDirectory::load_identity() const {
   // A killed process may have left an identity that is visible and not durable.
   CO_RETURN_IF_ERROR(co_await file_system_.sync_directory(path_));
   Result<ServerIdentity> stored = co_await read_identity();
+  if (!stored && co_await is_error_on_working_device(file_system_, path_, stored.error())) {
+    stored = co_await read_identity();
+    if (!stored && co_await is_error_on_working_device(file_system_, path_, stored.error())) {
+      stored.error().code = ErrorCode::kCorruption;
+    }
+  }
   if (!stored) {
     stored = Failure(classify_open_error(stored.error()));
   }

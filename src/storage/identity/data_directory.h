@@ -12,6 +12,9 @@ inline constexpr uint32_t kFormatVersion = 2;
 // Returns `error` as kCorruption if the file system has reported damage to its own structures. Only for
 // errors from opening files: in a read, that code would blame a range.
 Error classify_open_error(Error error);
+// Whether `error` is an EIO although a new file in `directory` can be written and read back from the device.
+// If that repeats, a stored block is unreadable.
+Task<bool> is_error_on_working_device(FileSystem& file_system, std::string directory, Error error);
 
 // The files of a storage server, apart from the engines' own. docs/reference/storage.md has the layout.
 class DataDirectory {

@@ -4,6 +4,8 @@ namespace handoff::engine {
 namespace {
 
 constexpr uint64_t kReadAheadSize = 128 * kKiB;
+// More errors suggest a failed device.
+constexpr size_t kMaxSkippedBlockCount = 64;
 
 }  // namespace
 
@@ -25,13 +27,29 @@ Task<Result<std::optional<StoredBatch>>> BatchReader::read_batch(Address address
 
 Task<Result<std::vector<BatchHeader>>> BatchReader::find_headers(Address address, uint64_t max_size) {
   std::vector<BatchHeader> headers;
-  if (const uint64_t size = std::min(max_size, get_remaining_size(address)); size > 0) {
-    CO_ASSIGN_OR_RETURN(const Buffer blocks, co_await segments_.read_blocks(address, size));
+  const uint64_t size = std::min(max_size, get_remaining_size(address));
+  if (size == 0) {
+    co_return headers;
+  }
+  const Result<Buffer> blocks = co_await segments_.read_blocks(address, size);
+  if (blocks) {
     for (uint64_t offset = 0; offset < size; offset += kBlockSize) {
       if (const auto header =
-              decode_batch_header(blocks.as_span().subspan(offset), store_id_, address + offset)) {
+              decode_batch_header(blocks->as_span().subspan(offset), store_id_, address + offset)) {
         headers.push_back(*header);
       }
+    }
+  } else if (blocks.error().code != ErrorCode::kIoError || skipped_block_count_ == kMaxSkippedBlockCount) {
+    co_return Failure(blocks.error());
+  } else if (size == kBlockSize) {
+    ++skipped_block_count_;
+  } else {
+    // A device error fails a whole request.
+    const uint64_t part_size = size > kReadAheadSize ? kReadAheadSize : kBlockSize;
+    for (uint64_t offset = 0; offset < size; offset += part_size) {
+      CO_ASSIGN_OR_RETURN(const std::vector<BatchHeader> part_headers,
+                          co_await find_headers(address + offset, std::min(part_size, size - offset)));
+      headers.insert(headers.end(), part_headers.begin(), part_headers.end());
     }
   }
   co_return headers;

@@ -21,8 +21,9 @@ class BatchReader {
   // of a batch that does not have expected_number is not read.
   Task<Result<std::optional<StoredBatch>>> read_batch(Address address,
                                                       std::optional<uint64_t> expected_number = std::nullopt);
-  // Returns the intact headers in at most max_size bytes from `address`.
+  // Returns the intact headers in at most max_size bytes from `address`. It skips a few unreadable blocks.
   Task<Result<std::vector<BatchHeader>>> find_headers(Address address, uint64_t max_size);
+  size_t get_skipped_block_count() const { return skipped_block_count_; }
 
  private:
   uint64_t get_remaining_size(Address address) const;
@@ -33,6 +34,7 @@ class BatchReader {
   Buffer buffer_;
   Address buffer_address_ = 0;
   bool should_read_ahead_ = false;
+  size_t skipped_block_count_ = 0;
 };
 
 }  // namespace handoff::engine
