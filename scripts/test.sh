@@ -56,7 +56,7 @@ run_stages() {
         ;;
       integration) run_pytest build tests ;;
       asan-integration)
-        build_with_asan programs
+        build_with_asan all
         run_pytest build-asan -m 'not known_bug' "${sanitized_tests[@]}"
         ;;
       model) specs/check.py ;;
