@@ -9,11 +9,13 @@ namespace {
 
 // After this, the controller has noticed an absent server, and an automatic recovery has begun.
 constexpr Duration kLossDetectionDuration = 10s;
+constexpr Duration kMaxMergeRetryInterval = 35s;
 constexpr Duration kLossRecoveryTimeout = 150s;
 
 }  // namespace
 
 Task<Result<>> DataLoss::start_vms() {
+  CO_RETURN_IF_ERROR(co_await wait_for_merges());
   for (auto& [name, vm] : fleet_.vms) {
     std::ranges::for_each(vm.disks, &DiskOracle::record_full_replication);
     const auto exposure = context_.exposure.expose_vm(vm);
@@ -21,6 +23,26 @@ Task<Result<>> DataLoss::start_vms() {
     CO_RETURN_IF_ERROR(co_await add_log_ranges(vm));
   }
   co_return {};
+}
+
+// A merge moves data to other logs, where a loss would also take the writes that every replica once had.
+Task<Result<>> DataLoss::wait_for_merges() {
+  for (std::vector<uint64_t> previous_ids;; co_await sleep_for(kMaxMergeRetryInterval)) {
+    std::vector<uint64_t> volume_ids;
+    for (const auto& [name, vm] : fleet_.vms) {
+      CO_ASSIGN_OR_RETURN(const auto disk,
+                          co_await fleet_.call_with_name<v1::Disk>("GetDisk", Fleet::get_disk_name(vm, 0)));
+      for (const wire::DiskLayout& layout : disk.layout().disks()) {
+        volume_ids.push_back(layout.overlay().volume_id());
+        for (const auto& layer : layout.layers()) {
+          volume_ids.push_back(layer.volume_id());
+        }
+      }
+    }
+    if (std::exchange(previous_ids, volume_ids) == volume_ids) {
+      co_return {};
+    }
+  }
 }
 
 Task<Result<>> DataLoss::add_log_ranges(VmOracle& vm) {

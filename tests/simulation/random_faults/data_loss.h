@@ -25,6 +25,7 @@ class DataLoss {
     ByteRange range;
   };
 
+  Task<Result<>> wait_for_merges();
   Task<Result<>> add_log_ranges(VmOracle& vm);
   // Returns the number of logs without a quorum. An empty disk_name selects all logs.
   Task<Result<uint64_t>> accept_losses(std::string disk_name);
