@@ -9,10 +9,15 @@ CATALOG_SERVERS = ["storage-0", "storage-1", "storage-2"]
 DATA_SERVERS = ["storage-3", "storage-4", "storage-5"]
 
 
+def list_catalog_members(cluster):
+    return sorted(cluster.run_json("cluster", "status")["catalog"]["members"])
+
+
 def start_split_pool(cluster, *arguments):
     """The small capacity of CATALOG_SERVERS makes placement prefer DATA_SERVERS."""
     cluster.start("--storage-option=shards=1", *arguments,
                   *(f"--node-option={name}:capacity=64M" for name in CATALOG_SERVERS))
+    wait_until(lambda: list_catalog_members(cluster) == CATALOG_SERVERS, "the catalog has its replicas")
     return cluster.start("--storage", 6, *(f"--node-option={name}:capacity=1G" for name in DATA_SERVERS))
 
 
@@ -36,6 +41,7 @@ def erase_servers(cluster, *names):
 
 def lose_catalog(cluster, backup):
     """Loses etcd and the catalog's servers, and continues from an EtcdBackup."""
+    assert list_catalog_members(cluster) == CATALOG_SERVERS
     backup.replace_etcd_data()
     erase_servers(cluster, *CATALOG_SERVERS)
     cluster.start()
