@@ -26,6 +26,7 @@ Add each new entry to this index. The grouping is model-labelled.
 - [Writeback and a slow replica](decisions/slow-replicas.md)
 - [Fan-out or forwarding](decisions/payload-forwarding.md)
 - [Versions for storage addresses](decisions/storage-addresses.md)
+- [No recovery accepts a loss by default](decisions/consent-to-a-loss.md)
 
 ### The handoff and the pause
 
@@ -115,6 +116,7 @@ Add each new entry to this index. The grouping is model-labelled.
 - [Host health and automatic takeovers](decisions/host-health-and-takeovers.md)
 - [Zones, and the restarts after the loss of one](decisions/zones-and-restarts.md)
 - [A node is usable only if it answers at its address](decisions/node-reachability.md)
+- [What may be deleted after a lossy recovery of the catalog](decisions/data-after-a-lossy-recovery.md)
 
 ### Drains and operations
 
@@ -132,6 +134,7 @@ Add each new entry to this index. The grouping is model-labelled.
 - [Exports of changes, imports of disks, and used bytes](decisions/usage-and-exports.md)
 - [Renewing certificates and logging without blocking](decisions/certificate-renewal.md)
 - [Running local clusters side by side](decisions/local-cluster.md)
+- [What runs after a daemon has failed](decisions/failed-restarts.md)
 
 ### Runtime and source
 
@@ -163,6 +166,7 @@ Add each new entry to this index. The grouping is model-labelled.
 - [Tests that the catalog, the platforms and pending commands replaced](decisions/replaced-tests-catalog.md)
 - [The bug scripts after the catalog](decisions/bug-scripts-after-catalog.md)
 - [The duration of the test script](decisions/ci-duration.md)
+- [Tests cross the budgets](decisions/budgets-in-tests.md)
 
 ### Measurements
 
@@ -570,3 +574,112 @@ Add each new entry to this index. The grouping is model-labelled.
 The catalog, the declared platform and pending commands deleted the mechanisms in which many of these bugs occurred, above all those of `bugs/etcd-restore`. Their tests
 went with them, or were renamed for the new contract, and each such entry says so at its end. [A review](decisions/replaced-tests-catalog.md) compared the old tests with their
 successors. `git log -S NAME -- tests` finds the commit that removed one.
+
+## Bugs of release 0.3.0
+
+They are not part of the counts above.
+
+### Fixed
+
+- **cache:** [full-layer-maps-return-stale-data](bugs/cache/full-layer-maps-return-stale-data.md)
+- **controller:** [clones-bypass-vm-log-limit](bugs/controller/clones-bypass-vm-log-limit.md),
+  [confirm-all-merges-parent-of-unrecorded-clone](bugs/controller/confirm-all-merges-parent-of-unrecorded-clone.md),
+  [confirmed-disk-loses-flattened-layer](bugs/controller/confirmed-disk-loses-flattened-layer.md),
+  [delete-unrecorded-destroys-resized-disk](bugs/controller/delete-unrecorded-destroys-resized-disk.md),
+  [export-by-id-follows-deleted-image](bugs/controller/export-by-id-follows-deleted-image.md),
+  [failover-rejects-snapshot-of-detached-disk](bugs/controller/failover-rejects-snapshot-of-detached-disk.md),
+  [forced-confirmation-destroys-clone](bugs/controller/forced-confirmation-destroys-clone.md),
+  [leader-without-catalog-quorum](bugs/controller/leader-without-catalog-quorum.md),
+  [snapshot-behind-migration-lacks-writes](bugs/controller/snapshot-behind-migration-lacks-writes.md),
+  [snapshot-below-log-limit-strands-vm](bugs/controller/snapshot-below-log-limit-strands-vm.md)
+- **etcd-restore:** [read-only-leader-stale-answer](bugs/etcd-restore/read-only-leader-stale-answer.md),
+  [restore-and-rollback-lose-writes](bugs/etcd-restore/restore-and-rollback-lose-writes.md)
+- **host:** [core-dump-has-tenant-data](bugs/host/core-dump-has-tenant-data.md),
+  [crash-with-staged-config-kills-guests](bugs/host/crash-with-staged-config-kills-guests.md),
+  [failed-reload-kills-stand-in-guests](bugs/host/failed-reload-kills-stand-in-guests.md),
+  [failed-transfer-completes-after-reload](bugs/host/failed-transfer-completes-after-reload.md),
+  [first-daemon-crash-kills-adopted-guests](bugs/host/first-daemon-crash-kills-adopted-guests.md),
+  [frozen-host-without-supervisor-runs-two-copies](bugs/host/frozen-host-without-supervisor-runs-two-copies.md),
+  [killed-launcher-closes-connections-first](bugs/host/killed-launcher-closes-connections-first.md),
+  [large-pool-refuses-base-image](bugs/host/large-pool-refuses-base-image.md), [oversized-report-takes-host-down](bugs/host/oversized-report-takes-host-down.md),
+  [reload-after-fix-reports-failure](bugs/host/reload-after-fix-reports-failure.md), [reload-drops-group-without-record](bugs/host/reload-drops-group-without-record.md),
+  [reload-revives-replaced-guest](bugs/host/reload-revives-replaced-guest.md),
+  [reload-with-wrong-libvirt-uri-cannot-be-undone](bugs/host/reload-with-wrong-libvirt-uri-cannot-be-undone.md),
+  [reload-without-controller-loses-guests](bugs/host/reload-without-controller-loses-guests.md),
+  [restart-with-read-only-catalog-stops-guest](bugs/host/restart-with-read-only-catalog-stops-guest.md),
+  [second-crash-in-outage-stops-guest](bugs/host/second-crash-in-outage-stops-guest.md),
+  [source-crash-in-revocation-kills-both-copies](bugs/host/source-crash-in-revocation-kills-both-copies.md),
+  [third-restart-kills-stopped-guest](bugs/host/third-restart-kills-stopped-guest.md)
+- **import-export:** [incremental-export-loses-marker](bugs/import-export/incremental-export-loses-marker.md)
+- **migration:** [completed-migration-becomes-failed](bugs/migration/completed-migration-becomes-failed.md),
+  [migration-resumes-guest-in-resize](bugs/migration/migration-resumes-guest-in-resize.md)
+- **openstack:** [reused-image-id-gets-deleted-data](bugs/openstack/reused-image-id-gets-deleted-data.md)
+- **qemu:** [backing-file-is-no-blocker](bugs/qemu/backing-file-is-no-blocker.md), [block-copy-in-drain-crashes-qemu](bugs/qemu/block-copy-in-drain-crashes-qemu.md),
+  [cdrom-read-crashes-destination](bugs/qemu/cdrom-read-crashes-destination.md), [client-pause-fails-requests](bugs/qemu/client-pause-fails-requests.md),
+  [copied-xml-starts-after-reload](bugs/qemu/copied-xml-starts-after-reload.md), [copy-between-disks-boots-old-disk](bugs/qemu/copy-between-disks-boots-old-disk.md),
+  [copy-out-boots-old-disk](bugs/qemu/copy-out-boots-old-disk.md), [detach-after-reload-keeps-guest-paused](bugs/qemu/detach-after-reload-keeps-guest-paused.md),
+  [detach-removes-backing-disk](bugs/qemu/detach-removes-backing-disk.md), [domain-change-lost](bugs/qemu/domain-change-lost.md),
+  [failed-boot-clears-pin](bugs/qemu/failed-boot-clears-pin.md), [full-variable-store-freezes-definition](bugs/qemu/full-variable-store-freezes-definition.md),
+  [idle-disk-fails-migration-after-reload](bugs/qemu/idle-disk-fails-migration-after-reload.md),
+  [lsi-controller-crashes-source](bugs/qemu/lsi-controller-crashes-source.md),
+  [overlay-guest-gets-io-errors-in-reload](bugs/qemu/overlay-guest-gets-io-errors-in-reload.md),
+  [pinned-host-boots-recorded-definition](bugs/qemu/pinned-host-boots-recorded-definition.md),
+  [recreated-domain-reads-deleted-variable-store](bugs/qemu/recreated-domain-reads-deleted-variable-store.md),
+  [reload-crashes-guest-reading-cdrom](bugs/qemu/reload-crashes-guest-reading-cdrom.md),
+  [renamed-domain-cannot-be-backed-up](bugs/qemu/renamed-domain-cannot-be-backed-up.md),
+  [resize-during-backup-is-not-applied](bugs/qemu/resize-during-backup-is-not-applied.md),
+  [restart-overwrites-foreign-variable-store](bugs/qemu/restart-overwrites-foreign-variable-store.md),
+  [scsi-zeroing-crashes-destination](bugs/qemu/scsi-zeroing-crashes-destination.md),
+  [snapshot-misses-unbound-definition](bugs/qemu/snapshot-misses-unbound-definition.md), [tcg-loses-ram-write](bugs/qemu/tcg-loses-ram-write.md),
+  [vm-snapshot-misses-overlay-writes](bugs/qemu/vm-snapshot-misses-overlay-writes.md), [volume-disk-fails-every-boot](bugs/qemu/volume-disk-fails-every-boot.md),
+  [write-through-lost-on-qcow2-disk](bugs/qemu/write-through-lost-on-qcow2-disk.md)
+- **repair:** [corrupt-header-taken-as-torn](bugs/repair/corrupt-header-taken-as-torn.md),
+  [declare-lost-drops-flushed-write](bugs/repair/declare-lost-drops-flushed-write.md), [takeover-blocked-recover-empty](bugs/repair/takeover-blocked-recover-empty.md)
+- **storage:** [returning-server-fills-with-deleted-logs](bugs/storage/returning-server-fills-with-deleted-logs.md),
+  [server-full-after-power-loss](bugs/storage/server-full-after-power-loss.md),
+  [unreadable-server-fails-all-flushes](bugs/storage/unreadable-server-fails-all-flushes.md),
+  [unreadable-unused-sector-keeps-shard-offline](bugs/storage/unreadable-unused-sector-keeps-shard-offline.md)
+
+### Open
+
+- **cache:** [many-cache-misses-stall-host](bugs/cache/many-cache-misses-stall-host.md), [throttle-outlasts-storage-stall](bugs/cache/throttle-outlasts-storage-stall.md),
+  [trim-storm-stalls-other-disks](bugs/cache/trim-storm-stalls-other-disks.md)
+- **cli:** [doctor-passes-unusable-addresses](bugs/cli/doctor-passes-unusable-addresses.md),
+  [shutdown-ignores-unrecorded-owner](bugs/cli/shutdown-ignores-unrecorded-owner.md),
+  [superseded-command-reported-pending](bugs/cli/superseded-command-reported-pending.md)
+- **controller:** [crash-backoff-loses-capacity](bugs/controller/crash-backoff-loses-capacity.md),
+  [delayed-start-breaks-anti-affinity](bugs/controller/delayed-start-breaks-anti-affinity.md),
+  [drain-misses-domain-with-stale-marker](bugs/controller/drain-misses-domain-with-stale-marker.md),
+  [drain-of-unconfirmed-vm-blocks-leaders](bugs/controller/drain-of-unconfirmed-vm-blocks-leaders.md),
+  [drain-waits-forever-for-stuck-seal](bugs/controller/drain-waits-forever-for-stuck-seal.md),
+  [flatten-skips-snapshots-before-revert](bugs/controller/flatten-skips-snapshots-before-revert.md),
+  [rebalance-ignores-empty-host](bugs/controller/rebalance-ignores-empty-host.md), [rejected-snapshot-blocks-disk](bugs/controller/rejected-snapshot-blocks-disk.md),
+  [rejected-start-boots-powered-off-vm](bugs/controller/rejected-start-boots-powered-off-vm.md),
+  [removed-interface-leaves-dangling-mac-entry](bugs/controller/removed-interface-leaves-dangling-mac-entry.md),
+  [revert-accepts-ancestor-of-origin](bugs/controller/revert-accepts-ancestor-of-origin.md),
+  [stalled-drain-inflates-later-estimates](bugs/controller/stalled-drain-inflates-later-estimates.md),
+  [start-in-outage-kills-live-guest](bugs/controller/start-in-outage-kills-live-guest.md),
+  [status-demands-reboot-of-new-domains](bugs/controller/status-demands-reboot-of-new-domains.md)
+- **host:** [drain-misses-domains-without-libvirtd](bugs/host/drain-misses-domains-without-libvirtd.md),
+  [snapshot-of-busy-disk-never-ends](bugs/host/snapshot-of-busy-disk-never-ends.md),
+  [snapshots-stall-idle-host-every-second](bugs/host/snapshots-stall-idle-host-every-second.md)
+- **import-export:** [flatten-releases-image-under-export](bugs/import-export/flatten-releases-image-under-export.md),
+  [later-exports-block-flattening](bugs/import-export/later-exports-block-flattening.md)
+- **migration:** [stalled-flush-blocks-later-drain](bugs/migration/stalled-flush-blocks-later-drain.md)
+- **nbd:** [many-nbd-connections-stall-host](bugs/nbd/many-nbd-connections-stall-host.md)
+- **ownership:** [reload-beside-full-server-blocks-disk](bugs/ownership/reload-beside-full-server-blocks-disk.md),
+  [resize-hangs-with-virtual-server-down](bugs/ownership/resize-hangs-with-virtual-server-down.md)
+- **qemu:** [write-through-lost-on-later-overlay](bugs/qemu/write-through-lost-on-later-overlay.md)
+- **repair:** [recover-fails-on-former-members](bugs/repair/recover-fails-on-former-members.md),
+  [truncation-skips-updated-hosts](bugs/repair/truncation-skips-updated-hosts.md), [two-zones-never-rebuild](bugs/repair/two-zones-never-rebuild.md)
+- **rollout:** [old-standby-counts-as-healthy](bugs/rollout/old-standby-counts-as-healthy.md),
+  [rollout-accepts-crashing-etcd](bugs/rollout/rollout-accepts-crashing-etcd.md), [rollout-counts-dead-controller](bugs/rollout/rollout-counts-dead-controller.md),
+  [rollout-spreads-patch-on-shared-machines](bugs/rollout/rollout-spreads-patch-on-shared-machines.md),
+  [rollout-takes-etcd-restart-for-reboot](bugs/rollout/rollout-takes-etcd-restart-for-reboot.md)
+- **storage:** [concurrent-merges-fill-pool](bugs/storage/concurrent-merges-fill-pool.md), [full-pool-refuses-slower-disk](bugs/storage/full-pool-refuses-slower-disk.md),
+  [oldest-first-deletion-frees-nothing-on-full-pool](bugs/storage/oldest-first-deletion-frees-nothing-on-full-pool.md),
+  [slow-link-forwarder-delays-flushes](bugs/storage/slow-link-forwarder-delays-flushes.md), [slow-link-server-paces-drain](bugs/storage/slow-link-server-paces-drain.md),
+  [small-latest-snapshot-keeps-space-on-full-pool](bugs/storage/small-latest-snapshot-keeps-space-on-full-pool.md),
+  [snapshot-delete-frees-nothing-on-full-pool](bugs/storage/snapshot-delete-frees-nothing-on-full-pool.md),
+  [stalled-forwarder-stops-flushes](bugs/storage/stalled-forwarder-stops-flushes.md),
+  [stalled-local-replica-delays-reads](bugs/storage/stalled-local-replica-delays-reads.md)

@@ -1,4 +1,4 @@
-"""The open bugs of docs/known-issues.md are exactly the bugs that have an expected-failure test."""
+"""The open bugs of the README are exactly the bugs that have an expected-failure test."""
 
 import re
 from pathlib import Path
@@ -7,7 +7,7 @@ ROOT = Path(__file__).parents[3]
 
 
 def test_every_known_issue_has_an_expected_failure_and_a_journal_entry():
-    section = (ROOT / "docs/known-issues.md").read_text().partition("## Open bugs")[2].partition("\n## ")[0]
+    section = (ROOT / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
     listed_names = set(re.findall(r"^\| `(\w+)` \|", section, re.MULTILINE))
     sources = [path.read_text() for pattern in ("*.cc", "*.py") for path in (ROOT / "tests").rglob(pattern)]
     marked_names = set(re.findall(r'(?:EXPECT_KNOWN_BUG|mark\.known_bug)\(\s*"(\w+)"', "".join(sources)))

@@ -1,4 +1,4 @@
-"""The marker known_bug(name, reason), for a test that shows a bug of docs/known-issues.md.
+"""The marker known_bug(name, reason), for a test that shows an open bug of the README.
 
 The test must fail with an AssertionError whose message matches the regular expression reason. It is then
 reported as an expected failure. If it passes, or fails in any other way, the test run fails.
