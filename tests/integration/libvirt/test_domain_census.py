@@ -28,11 +28,15 @@ def assert_drain_fails_while_domain_runs(guest):
 
 @pytest.mark.known_bug("drain_misses_domain_with_stale_marker", DRAIN_PASSES)
 def test_a_domain_whose_vm_was_deleted_while_its_host_was_down_blocks_a_drain(guest):
+    def try_delete_vm():
+        cluster.run_json("vm", "delete", "linux", exit_code=None)
+        return not cluster.run_json("vm", "list")["vms"]
+
     cluster = guest.cluster
     guest.adopt()
     wait_until(lambda: guest.get_vm()["state"] == "running", "the VM runs")
     cluster.kill_nodes("host-0")
-    poll_condition(lambda: "error" not in cluster.run_json("vm", "delete", "linux", exit_code=None), 60, 1)
+    poll_condition(try_delete_vm, 60, 1)
     cluster.start()
     assert_drain_fails_while_domain_runs(guest)
 
