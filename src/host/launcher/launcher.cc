@@ -117,7 +117,8 @@ class Launcher {
     while (true) {
       const Result<ExitStatus> exit = run_one_daemon();
       const std::optional<DaemonProcess> ended = std::exchange(daemon_, std::nullopt);
-      if (exit && exit->exit_code == EXIT_SUCCESS) {
+      // A program that has not served has flushed nothing. An empty file also exits with code 0.
+      if (exit && exit->exit_code == EXIT_SUCCESS && state_.is_serving) {
         return EXIT_SUCCESS;
       }
       RETURN_IF_ERROR(check_stop_not_forced());

@@ -119,7 +119,10 @@ def test_the_end_of_the_launcher_ends_an_adopted_guest(make_cluster):
     wait_until(lambda: guest_pid not in cluster.list_pids(), "the guest's process has ended")
 
 
-def test_a_reload_neither_flushes_nor_loses_the_cache_and_survives_a_broken_program(make_cluster, tmp_path):
+# An empty file behaves like `true`, because the shell executes it.
+@pytest.mark.parametrize(("broken_program", "exit_code"), [("false", 1), ("true", 0)])
+def test_a_reload_neither_flushes_nor_loses_the_cache_and_survives_a_broken_program(
+        make_cluster, tmp_path, broken_program, exit_code):
     directory = tmp_path / "bin"
     directory.mkdir()
     for path in get_program_path("handoff").parent.iterdir():
@@ -151,10 +154,10 @@ def test_a_reload_neither_flushes_nor_loses_the_cache_and_survives_a_broken_prog
     wait_until(lambda: cluster.get_nodes()["host-0"]["state"] == "up", "the controller knows the new daemon")
     assert cluster.run_json("host", "show", "host-0")["crash_count"] == 0
 
-    cluster.expected_crash_exit_codes.add(1)
+    cluster.expected_crash_exit_codes.add(exit_code)
     program = directory / "handoff-host"
     program.unlink()
-    program.symlink_to(shutil.which("false"))
+    program.symlink_to(shutil.which(broken_program))
     assert "the previous one was started again" in reload_daemon(cluster, exit_code=1).stderr
     assert_cache_is_kept()
     cluster.crash_daemon("host-0")
