@@ -354,6 +354,10 @@ Task<Result<v1::RecordConfirmation>> confirm_records(LeadershipTerm& term,
                 co_await confirm_image(term, image, evidence, request.force()));
   }
   term.unrecorded_readers.request_search();
+  // `cluster status` names the unrecorded logs of the last scan, and a removal adds some.
+  if (confirmation.removed_count() > 0) {
+    co_await term.scanner.request_scan().wait();
+  }
   co_return confirmation;
 }
 

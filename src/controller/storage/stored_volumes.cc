@@ -1,6 +1,7 @@
 #include "controller/storage/stored_volumes.h"
 
 #include "controller/context/work_queue.h"
+#include "controller/state/layer_chain.h"
 #include "controller/state/layouts.h"
 #include "controller/storage/unrecorded_logs.h"
 #include "protocol/limits.h"
@@ -302,14 +303,19 @@ Task<v1::StoredVolumeList> list_unrecorded_volumes(const TermContext& context) {
   const LogSearch search = co_await search_unrecorded_logs(context);
   std::vector<v1::StoredVolume> volumes;
   std::set<LayerId> parent_ids;
+  std::map<VolumeId, uint64_t> max_generation_by_disk_id;
   for (const auto& [log_id, log] : search.logs) {
     parent_ids.insert(get_labeled_parent_id(log.label));
+    uint64_t& max_generation = max_generation_by_disk_id[get_disk_id(log.label.disk())];
+    max_generation = std::max(max_generation, log.label.disk().volume_generation());
   }
   for (const auto& [log_id, log] : search.logs) {
     if (const VolumeId id = get_labeled_id(log.label); id != 0) {
       v1::StoredVolume& volume = volumes.emplace_back(describe_label(log.label));
-      // A seal leaves the label of a disk.
-      if (parent_ids.contains(id)) {
+      // A seal leaves the label of a disk. After a revert, no volume reads that layer.
+      const stored::Disk& disk = log.label.disk();
+      if (parent_ids.contains(id) ||
+          disk.volume_generation() < max_generation_by_disk_id.at(get_disk_id(disk))) {
         volume.set_kind("layer");
       }
       volume.set_size(std::max(volume.size(), log.resized_size));

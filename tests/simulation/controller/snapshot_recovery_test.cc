@@ -128,6 +128,37 @@ TEST_F(SnapshotRecoveryTest, RecordFromBeforeASnapshotIsRefusedAndTheDiskIsExpor
   EXPECT_EQ(export_snapshot("s1"), "aaa");
 }
 
+TEST_F(SnapshotRecoveryTest, OnlyTheCurrentVolumeOfARevertedDiskIsListedAsADisk) {
+  const Backup backup = create_settled_backup();
+  create_snapshot("s2", "d");
+  write_contents("d", "  c");
+  create_snapshot("s3", "d");
+  detach_disk("d");
+  call("RevertDisk", "name: 'd' snapshot: 's1'");
+  attach_disk("d");
+  write_contents("d", "d");
+  detach_disk("d");
+  ASSERT_NO_FATAL_FAILURE(lose_catalog(backup));
+  call("ConfirmRecords", "name: 'd' force: true");
+
+  std::map<std::string, std::multiset<std::string>> contents_by_kind;
+  const auto list = call<v1::StoredVolumeList>("ListUnrecordedVolumes");
+  for (const v1::StoredVolume& volume : list.volumes()) {
+    contents_by_kind[volume.kind()].insert(export_contents(fmt::format("volume_id: {}", volume.volume_id())));
+  }
+  EXPECT_THAT(contents_by_kind["disk"], testing::ElementsAre("daa"));
+  EXPECT_THAT(contents_by_kind["layer"], testing::ElementsAre("ab", "abc"));
+}
+
+TEST_F(SnapshotRecoveryTest, StatusNamesTheOwnershipLogOfARemovedRecordAtOnce) {
+  const Backup backup = create_settled_backup();
+  create_snapshot("s2", "d");
+  ASSERT_NO_FATAL_FAILURE(lose_catalog(backup));
+  ASSERT_EQ(call<v1::RecordConfirmation>("ConfirmRecords", "name: 'd' force: true").removed_count(), 1);
+  EXPECT_THAT(call<v1::ClusterStatus>("GetClusterStatus").warnings(),
+              testing::Contains(HasSubstr("the ownership of disks d")));
+}
+
 TEST_F(SnapshotRecoveryTest, SnapshotThatALostMergeHasChangedIsNotConfirmed) {
   create_snapshot("s2", "d");
   write_contents("d", "   c");
