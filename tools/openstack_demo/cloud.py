@@ -59,12 +59,14 @@ class Cloud:
     def update_compute_service(self, name: str, **fields: object) -> None:
         self.call_nova("PUT", f"/os-services/{self.get_compute_service(name)['id']}", fields)
 
-    def run_as_operator(self, *arguments: object) -> subprocess.CompletedProcess[str]:
-        """Runs a program with the credentials for OpenStack and handoff in its environment."""
+    def make_operator_command(self, *arguments: object) -> list[str]:
+        """Gives a program the credentials for OpenStack and handoff in its environment."""
         variables = [f"OS_{key.upper()}={value}" for key, value in CREDENTIALS.items()]
-        return subprocess.run(["env", *variables, f"HANDOFF_CONFIG={self.cluster.config_path}",
-                               *map(str, arguments)], stdin=subprocess.DEVNULL, capture_output=True,
-                              text=True, timeout=TIMEOUT_SECONDS)
+        return ["env", *variables, f"HANDOFF_CONFIG={self.cluster.config_path}", *map(str, arguments)]
+
+    def run_as_operator(self, *arguments: object) -> subprocess.CompletedProcess[str]:
+        return subprocess.run(self.make_operator_command(*arguments), stdin=subprocess.DEVNULL,
+                              capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
 
     def upload_image(self, path: Path, disk_format: str = "raw", **properties: str) -> str:
         image = self.call_glance("POST", "/v2/images", {"name": path.name, "disk_format": disk_format,

@@ -10,6 +10,7 @@ from typing import TypeVar
 CONTROL_ADDRESS = "192.168.78.1"
 TIMEOUT_SECONDS = 600
 POLL_INTERVAL_SECONDS = 0.3
+LATEST_DAEMONS: dict[str, "Daemon"] = {}
 
 T = TypeVar("T")
 
@@ -47,6 +48,9 @@ class Daemon:
 
     def __init__(self, directory: Path, name: str, *arguments: object) -> None:
         self.name = name
+        self.directory = directory
+        self.arguments = arguments
+        LATEST_DAEMONS[name] = self
         self._log_path = directory / f"logs/{name}.log"
         self._log_path.parent.mkdir(exist_ok=True)
         with self._log_path.open("a") as log:

@@ -4,7 +4,6 @@ Each test leaves every host in service and every instance running. CI omits thos
 """
 
 import contextlib
-import os
 import random
 import statistics
 import subprocess
@@ -12,26 +11,17 @@ import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from pathlib import Path
 
 import grpc
 import pytest
 
-from cloud import KERNEL_ARGUMENTS, Cloud, Instance
+from cloud import KERNEL_ARGUMENTS, Instance
 from handoff_api.api import command_pb2, volume_pb2
 from handoff_openstack.client import Client, HandoffError
+from harness.cloud_operations import delete_instance, delete_object, start_slow_migration
 from processes import CONTROL_ADDRESS, CloudError, run_concurrently, run_program, wait_until
 
 GIB = 1 << 30
-# No test depends on how fast a loaded machine completes a switchover.
-PAUSE_DEADLINE_MS = 60_000
-
-
-@pytest.fixture(scope="module")
-def cloud():
-    cloud = Cloud(Path(os.environ["CLOUD_DIRECTORY"]))
-    cloud.start(Path(os.environ["GUEST_DIRECTORY"]), PAUSE_DEADLINE_MS)
-    return cloud
 
 
 @pytest.fixture(scope="module")
@@ -61,17 +51,6 @@ def migrate_instance(instance, host):
     check_instance(instance, host)
 
 
-def start_slow_migration(cloud, instance, host):
-    """Returns the path of Nova's migration once libvirt is copying RAM."""
-    source = cloud.hosts[instance.get_host()]
-    source.limit_memory_copy(True)
-    instance.start_migration(host)
-    wait_until(lambda: instance.get_migration()["status"] == "running", "Nova runs the migration")
-    wait_until(lambda: "Memory processed" in source.run_virsh("domjobinfo", instance.domain_name),
-               "libvirt copies RAM")
-    return f"/migrations/{instance.get_migration()['id']}"
-
-
 def show_disk(cloud, volume_id):
     return cloud.cluster.run_command("disk", "show", f"volume-{volume_id}")
 
@@ -95,18 +74,6 @@ def detach_volume(cloud, instance, volume_id):
     wait_until(lambda: len(instance.call_nova("GET", "/os-volume_attachments")["volumeAttachments"]) == 1,
                "Nova has forgotten the volume")
     assert not show_disk(cloud, volume_id)["vm"]
-
-
-def delete_object(cloud, kind, object_id):
-    cloud.call_cinder("DELETE", f"/{kind}s/{object_id}")
-    wait_until(lambda: object_id not in str(cloud.call_cinder("GET", f"/{kind}s")), f"the {kind} is deleted")
-
-
-def delete_instance(cloud, instance):
-    instance.call_nova("DELETE")
-    wait_until(lambda: instance.id not in str(cloud.call_nova("GET", "/servers")), "the server is deleted")
-    cloud.wait_for_status("volume", instance.volume_id, "available")
-    assert instance.list_process_hosts() == []
 
 
 def create_snapshot(cloud, volume_id):

@@ -17,6 +17,11 @@ def select_timeout(request, known_bug_seconds=8):
     return known_bug_seconds if request.node.get_closest_marker("known_bug") else DEFAULT_TIMEOUT_SECONDS
 
 
+def select_symptom_timeout(request, fixed_seconds=8):
+    """For an event that a bug causes. It is certain with the marker known_bug, and may be absent without."""
+    return DEFAULT_TIMEOUT_SECONDS if request.node.get_closest_marker("known_bug") else fixed_seconds
+
+
 def poll_condition(condition, timeout_seconds, interval_seconds=0.1):
     """Returns the first true value of condition(), or its false value after timeout_seconds."""
     deadline = time.monotonic() + timeout_seconds

@@ -48,13 +48,25 @@ def relay_socket(listen_path, target_path):
 
 
 def start_virsh_cluster(cluster, make_libvirtd, *arguments, qemu_user="root", version=DEFAULT_VERSION,
-                        **run_options):
-    libvirtds = [make_libvirtd(host, qemu_user=qemu_user, version=version) for host in HOSTS]
+                        hosts=HOSTS, **run_options):
+    libvirtds = [make_libvirtd(host, qemu_user=qemu_user, version=version) for host in hosts]
     start_libvirt_cluster(cluster, libvirtds, *arguments, **run_options)
     for libvirtd in libvirtds:
         libvirtd.hook_path = install_hook(libvirtd, cluster)
         libvirtd.start()
     return cluster
+
+
+def start_slow_migration(guest):
+    """Returns the ID of a `vm migrate` from host-0 to host-1, once QEMU is sending memory at 1 MiB/s."""
+    def run_hmp(command):
+        return guest.run_virsh("host-0", "qemu-monitor-command", "linux", "--hmp", command)
+
+    # The option --bandwidth would also slow the phases before the copy.
+    run_hmp("migrate_set_parameter max-bandwidth 1M")
+    migration_id = guest.start_migration("host-1")
+    wait_until(lambda: re.search(r"(?i)status:\s+active", run_hmp("info migrate")), "QEMU copies the RAM")
+    return migration_id
 
 
 class VirshMigrations:
