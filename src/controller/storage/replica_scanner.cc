@@ -282,6 +282,11 @@ void ReplicaScanner::check_replicas(const StorageServer& server, const Listing& 
         replica->address_version_sum != expected->address_version_sum) {
       repair_.request_repair(log_id);
     }
+    // A reverted server stays confirmed, and may have acknowledged a record that only one member has now.
+    if (!is_lagging && replica->last < expected->highest_last_position &&
+        server.record.status().platform() != wire::PLATFORM_PHYSICAL) {
+      repair_.request_repair(log_id);
+    }
     if (!is_lagging && replica->live_bytes) {
       log.live_bytes = replica->live_bytes;
     }

@@ -181,6 +181,20 @@ TEST_F(VirtualPoolTest, TakeoverAndExportAfterARevertWaitForTheServerThatHasAFlu
   expect_last_block();
 }
 
+TEST_F(VirtualPoolTest, FlushedWriteThatARevertLeftOnOneServerSurvivesItsLossOnceThePoolIsHealthy) {
+  hide_last_write();
+  storage.get_node(1).thaw();
+  simulation.run_for(2min);
+  ASSERT_TRUE(wait_until_healthy());
+  ASSERT_TRUE(call<v1::StorageRebootCheck>("CheckStorageReboot", "names: 'storage-1'").is_safe());
+
+  storage.get_node(1).cut_power();
+  simulation.run_for(1min);
+  call("DeclareStorageServerLost", "name: 'storage-1' accepts_data_loss: true");
+  ASSERT_TRUE(wait_for_takeover(1min));
+  expect_last_block();
+}
+
 TEST_F(VirtualPoolTest, TakeoverOnTwoServersWaitsForTheDeclarationThatItsErrorNames) {
   storage.get_node(2).cut_power();
   hosts[0].get_node().cut_power();

@@ -39,7 +39,7 @@ Task<bool> is_pool_healthy(Fleet& fleet) {
 }
 
 // The controller cannot tell a record that a rollback has left on one replica from one that was never
-// acknowledged, so the pool counts as healthy before the next owner has copied it.
+// acknowledged, so the pool counts as healthy before a repair or the next owner has copied it.
 Task<bool> lacks_records_of_peers(Fleet& fleet, size_t server_index) {
   SimulatedStorage& storage = fleet.storage;
   std::map<LogId, wire::Position> last_positions;
