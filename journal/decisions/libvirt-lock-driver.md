@@ -39,7 +39,7 @@ host's definition and commits its digest, so an edit still takes effect elsewher
 `vm stop` on a host that was down used to drop the pin, and with it flushed writes, without a word. Now only the deletion of that host does.
 
 The driver used to guess from the paths whether an acquisition was a change, and libvirt names no network image. It now asks the host at every acquisition outside a start or a migration,
-unless that is read-only or follows a pause. The host lets the first one of its own boot pass. A pin there was rejected, because a host that failed within milliseconds of a boot would have kept its VM down.
+unless that is read-only or follows a pause or a reboot. The host lets the first one of its own boot pass. A pin there was rejected, because a host that failed within milliseconds of a boot would have kept its VM down.
 
 ## Costs
 

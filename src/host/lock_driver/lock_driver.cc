@@ -5,6 +5,7 @@
 
 #include <libvirt/virterror.h>
 #include <spawn.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -55,11 +56,19 @@ int report_error(const std::string& message) {
   return -1;
 }
 
+// The resume of `virsh reboot` has neither a job nor a state, and libvirt kills QEMU if it fails. libvirt
+// runs it on a thread of its own, which opens no image.
+bool is_reboot_thread() {
+  constexpr size_t kThreadNameSize = 16;
+  std::array<char, kThreadNameSize> name{};
+  return prctl(PR_GET_NAME, name.data()) == 0 && std::string_view(name.data()).starts_with("reboot-");
+}
+
 // libvirt also acquires at the first resume of a process. Outside its jobs, only the host can recognize that.
 bool needs_pin(const Request& request, const pugi::xml_document& status) {
   const std::string_view job = status.select_node("/domstatus/job/@async").attribute().value();
   const bool is_read_only = request.image_count != 0 && request.read_only_count == request.image_count;
-  return job != "start" && !job.starts_with("migration") && !is_read_only;
+  return job != "start" && !job.starts_with("migration") && !is_read_only && !is_reboot_thread();
 }
 
 // An adopted domain's export is DISK.0.ATTACHMENT_ID, and a definition may have only DISK.

@@ -67,6 +67,18 @@ def test_virsh_reboot_resets_the_guest_and_virsh_shutdown_stops_it(cluster, tmp_
     assert_stops_without_restart(guest)
 
 
+@pytest.mark.parametrize("version", [9, 11])
+def test_virsh_reboot_does_not_need_the_daemon(make_cluster, make_libvirtd, tmp_path, version):
+    cluster = start_virsh_cluster(make_cluster(), make_libvirtd, version=version)
+    guest = VirshGuest.start_on_file(cluster, tmp_path, power_off=1)
+    guest.adopt()
+    pids = guest.source.list_qemu_pids()
+    cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
+    guest.source.run_virsh("reboot", "linux")
+    guest.wait_for_boot()
+    assert guest.source.list_qemu_pids() == pids
+
+
 def test_virsh_destroy_stops_the_vm_during_a_migration(cluster, tmp_path):
     guest = VirshGuest.start_on_handoff_disks(cluster, tmp_path)
     virsh = guest.start_migrate("--p2p", "--bandwidth", "1")
