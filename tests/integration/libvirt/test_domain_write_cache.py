@@ -4,7 +4,8 @@ import json
 
 import pytest
 
-from harness.domain import format_handoff_disk, start_libvirt_cluster, start_minimal_domain
+from harness.domain import (define_minimal_domain, format_handoff_disk, start_libvirt_cluster,
+                            start_minimal_domain)
 from harness.polling import wait_until
 from harness.programs import run_program
 from harness.qemu import LONG_PAUSE_DEADLINE
@@ -69,6 +70,31 @@ def test_a_migration_aborts_if_the_guest_turns_a_cache_off_meanwhile(make_cluste
     guest.assert_runs_on_source()
     migrate_with_handoff(guest)
     assert list_write_cache_modes(guest) == [False, True]
+
+
+def test_a_usb_disk_keeps_writing_through(make_cluster, make_libvirtd, tmp_path):
+    libvirtds = [make_libvirtd(f"host-{index}", version=9).start() for index in (0, 1)]
+    cluster = start_libvirt_cluster(make_cluster(), libvirtds)
+    cluster.run_json("disk", "create", "root", "--size", "16M")
+    # The guests have no USB driver, so a file that only the first QEMU reads turns the cache off.
+    config_path = tmp_path / "qemu.conf"
+    config_path.write_text('[global]\ndriver = "scsi-hd"\nproperty = "write-cache"\nvalue = "off"\n')
+    device = format_handoff_disk("root", "sda").replace("<target ", "<target bus='usb' ")
+    define_minimal_domain(libvirtds[0], tmp_path, device)
+    xml_path = tmp_path / "minimal.xml"
+    xml_path.write_text(xml_path.read_text().replace("</domain>", f"""
+      <commandline xmlns='http://libvirt.org/schemas/domain/qemu/1.0'>
+      <arg value='-readconfig'/><arg value='{config_path}'/></commandline></domain>"""))
+    libvirtds[0].run_virsh("undefine", "minimal")
+    libvirtds[0].run_virsh("define", xml_path)
+    cluster.run_json("vm", "adopt", "minimal", "--host", "host-0")
+    cluster.run_json("vm", "start", "minimal", "--host", "host-0")
+    config_path.write_text("")
+    for index in (1, 0):
+        cluster.run_json("vm", "migrate", "minimal", "--to", f"host-{index}", "--pause-deadline",
+                         LONG_PAUSE_DEADLINE)
+        blocks = libvirtds[index].run_virsh("qemu-monitor-command", "minimal", "--hmp", "info block").stdout
+        assert "writethrough" in blocks
 
 
 def migrate_sata_domain(make_cluster, make_libvirtd, directory, image_format):

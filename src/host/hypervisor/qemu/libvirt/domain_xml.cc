@@ -46,6 +46,11 @@ constexpr char kWriteCacheProperties[] =
     "qemu:override/qemu:device/qemu:frontend/qemu:property"
     "[(@name='write-cache' and @value='off') or @name='x-enable-wce-if-config-wce']";
 
+// Within a <domain>. A migratable definition has only the aliases that a user has chosen.
+constexpr char kWriteThroughUsbDevices[] =
+    "qemu:override/qemu:device[*/*[@name='write-cache' and @value='off']]"
+    "[starts-with(@alias, 'usb-disk') or @alias = /domain/devices/disk[target/@bus='usb']/alias/@name]";
+
 // Conditions on the <source> of a handoff disk under which block_resize fails, or resizes another image.
 constexpr std::array<std::pair<const char*, const char*>, 5> kFixedSizeSources{{
     {"ancestor::backingStore", "is the backing image of"},
@@ -342,10 +347,14 @@ Result<std::string> rewrite_domain_xml(const std::string& xml, const hypervisor:
   std::vector<std::string> arguments = make_control_arguments(directory);
   arguments.insert(arguments.end(), extra_arguments.begin(), extra_arguments.end());
   remove_process_settings(document.document_element());
-  add_process_settings(document.document_element(), config.spec.name(), arguments);
   if (const std::string& live_xml = config.spec.qemu().domain().live_xml(); !live_xml.empty()) {
     RETURN_IF_ERROR(copy_write_cache_properties(live_xml, document.document_element()));
   }
+  // QEMU 7.2 does not pass the property of usb-storage on to the SCSI disk that it contains.
+  if (!document.document_element().select_nodes(kWriteThroughUsbDevices).empty()) {
+    arguments.insert(arguments.end(), {"-global", "scsi-hd.write-cache=off"});
+  }
+  add_process_settings(document.document_element(), config.spec.name(), arguments);
   return format_xml(document);
 }
 
