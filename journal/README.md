@@ -591,11 +591,12 @@ They are not part of the counts above.
   [forced-confirmation-destroys-clone](bugs/controller/forced-confirmation-destroys-clone.md),
   [leader-without-catalog-quorum](bugs/controller/leader-without-catalog-quorum.md),
   [snapshot-behind-migration-lacks-writes](bugs/controller/snapshot-behind-migration-lacks-writes.md),
-  [snapshot-below-log-limit-strands-vm](bugs/controller/snapshot-below-log-limit-strands-vm.md)
+  [snapshot-below-log-limit-strands-vm](bugs/controller/snapshot-below-log-limit-strands-vm.md),
+  [unrecorded-list-hides-latest-volume](bugs/controller/unrecorded-list-hides-latest-volume.md)
 - **etcd-restore:** [read-only-leader-stale-answer](bugs/etcd-restore/read-only-leader-stale-answer.md),
   [restore-and-rollback-lose-writes](bugs/etcd-restore/restore-and-rollback-lose-writes.md)
 - **host:** [core-dump-has-tenant-data](bugs/host/core-dump-has-tenant-data.md),
-  [crash-with-staged-config-kills-guests](bugs/host/crash-with-staged-config-kills-guests.md),
+  [crash-with-staged-config-kills-guests](bugs/host/crash-with-staged-config-kills-guests.md), [empty-program-ends-launcher](bugs/host/empty-program-ends-launcher.md),
   [failed-reload-kills-stand-in-guests](bugs/host/failed-reload-kills-stand-in-guests.md),
   [failed-transfer-completes-after-reload](bugs/host/failed-transfer-completes-after-reload.md),
   [first-daemon-crash-kills-adopted-guests](bugs/host/first-daemon-crash-kills-adopted-guests.md),
@@ -624,6 +625,7 @@ They are not part of the counts above.
   [lsi-controller-crashes-source](bugs/qemu/lsi-controller-crashes-source.md),
   [overlay-guest-gets-io-errors-in-reload](bugs/qemu/overlay-guest-gets-io-errors-in-reload.md),
   [pinned-host-boots-recorded-definition](bugs/qemu/pinned-host-boots-recorded-definition.md),
+  [reboot-in-outage-kills-domain](bugs/qemu/reboot-in-outage-kills-domain.md),
   [recreated-domain-reads-deleted-variable-store](bugs/qemu/recreated-domain-reads-deleted-variable-store.md),
   [reload-crashes-guest-reading-cdrom](bugs/qemu/reload-crashes-guest-reading-cdrom.md),
   [renamed-domain-cannot-be-backed-up](bugs/qemu/renamed-domain-cannot-be-backed-up.md),
@@ -631,10 +633,11 @@ They are not part of the counts above.
   [restart-overwrites-foreign-variable-store](bugs/qemu/restart-overwrites-foreign-variable-store.md),
   [scsi-zeroing-crashes-destination](bugs/qemu/scsi-zeroing-crashes-destination.md),
   [snapshot-misses-unbound-definition](bugs/qemu/snapshot-misses-unbound-definition.md), [tcg-loses-ram-write](bugs/qemu/tcg-loses-ram-write.md),
-  [vm-snapshot-misses-overlay-writes](bugs/qemu/vm-snapshot-misses-overlay-writes.md), [volume-disk-fails-every-boot](bugs/qemu/volume-disk-fails-every-boot.md),
-  [write-through-lost-on-qcow2-disk](bugs/qemu/write-through-lost-on-qcow2-disk.md)
+  [usb-write-through-never-migrates](bugs/qemu/usb-write-through-never-migrates.md), [vm-snapshot-misses-overlay-writes](bugs/qemu/vm-snapshot-misses-overlay-writes.md),
+  [volume-disk-fails-every-boot](bugs/qemu/volume-disk-fails-every-boot.md), [write-through-lost-on-qcow2-disk](bugs/qemu/write-through-lost-on-qcow2-disk.md)
 - **repair:** [corrupt-header-taken-as-torn](bugs/repair/corrupt-header-taken-as-torn.md),
-  [declare-lost-drops-flushed-write](bugs/repair/declare-lost-drops-flushed-write.md), [takeover-blocked-recover-empty](bugs/repair/takeover-blocked-recover-empty.md)
+  [declare-lost-drops-flushed-write](bugs/repair/declare-lost-drops-flushed-write.md), [reverted-write-keeps-one-copy](bugs/repair/reverted-write-keeps-one-copy.md),
+  [takeover-blocked-recover-empty](bugs/repair/takeover-blocked-recover-empty.md)
 - **storage:** [returning-server-fills-with-deleted-logs](bugs/storage/returning-server-fills-with-deleted-logs.md),
   [server-full-after-power-loss](bugs/storage/server-full-after-power-loss.md),
   [unreadable-server-fails-all-flushes](bugs/storage/unreadable-server-fails-all-flushes.md),
@@ -652,6 +655,7 @@ They are not part of the counts above.
   [drain-misses-domain-with-stale-marker](bugs/controller/drain-misses-domain-with-stale-marker.md),
   [drain-of-unconfirmed-vm-blocks-leaders](bugs/controller/drain-of-unconfirmed-vm-blocks-leaders.md),
   [drain-waits-forever-for-stuck-seal](bugs/controller/drain-waits-forever-for-stuck-seal.md),
+  [existing-disk-not-found-during-vm-delete](bugs/controller/existing-disk-not-found-during-vm-delete.md),
   [flatten-skips-snapshots-before-revert](bugs/controller/flatten-skips-snapshots-before-revert.md),
   [rebalance-ignores-empty-host](bugs/controller/rebalance-ignores-empty-host.md), [rejected-snapshot-blocks-disk](bugs/controller/rejected-snapshot-blocks-disk.md),
   [rejected-start-boots-powered-off-vm](bugs/controller/rejected-start-boots-powered-off-vm.md),
@@ -667,9 +671,30 @@ They are not part of the counts above.
   [later-exports-block-flattening](bugs/import-export/later-exports-block-flattening.md)
 - **migration:** [stalled-flush-blocks-later-drain](bugs/migration/stalled-flush-blocks-later-drain.md)
 - **nbd:** [many-nbd-connections-stall-host](bugs/nbd/many-nbd-connections-stall-host.md)
+- **openstack:** [attach-kills-started-guest](bugs/openstack/attach-kills-started-guest.md),
+  [drain-ignores-incoming-resize](bugs/openstack/drain-ignores-incoming-resize.md), [drain-passes-during-cell-outage](bugs/openstack/drain-passes-during-cell-outage.md),
+  [drain-passes-running-instance](bugs/openstack/drain-passes-running-instance.md),
+  [extension-during-restart-blocks-drain](bugs/openstack/extension-during-restart-blocks-drain.md),
+  [failed-unshelve-locks-volumes](bugs/openstack/failed-unshelve-locks-volumes.md),
+  [instance-that-fills-pool-cannot-be-deleted](bugs/openstack/instance-that-fills-pool-cannot-be-deleted.md),
+  [interrupted-clone-leaks-snapshot](bugs/openstack/interrupted-clone-leaks-snapshot.md),
+  [openstack-client-ignores-new-leader](bugs/openstack/openstack-client-ignores-new-leader.md),
+  [paused-instance-runs-after-daemon-restart](bugs/openstack/paused-instance-runs-after-daemon-restart.md),
+  [reboot-on-cordoned-host-stops-guest](bugs/openstack/reboot-on-cordoned-host-stops-guest.md),
+  [start-before-host-daemon-fails](bugs/openstack/start-before-host-daemon-fails.md)
 - **ownership:** [reload-beside-full-server-blocks-disk](bugs/ownership/reload-beside-full-server-blocks-disk.md),
   [resize-hangs-with-virtual-server-down](bugs/ownership/resize-hangs-with-virtual-server-down.md)
-- **qemu:** [write-through-lost-on-later-overlay](bugs/qemu/write-through-lost-on-later-overlay.md)
+- **qemu:** [aborted-migration-fails-guest-writes](bugs/qemu/aborted-migration-fails-guest-writes.md),
+  [adoption-resumes-paused-domain](bugs/qemu/adoption-resumes-paused-domain.md),
+  [concurrent-virsh-migrations-deadlock](bugs/qemu/concurrent-virsh-migrations-deadlock.md),
+  [drain-capped-after-virsh-migrate](bugs/qemu/drain-capped-after-virsh-migrate.md),
+  [drain-disconnects-libvirt-mac-table-guest](bugs/qemu/drain-disconnects-libvirt-mac-table-guest.md),
+  [libvirtd-restart-kills-arriving-guest](bugs/qemu/libvirtd-restart-kills-arriving-guest.md),
+  [memory-snapshot-is-not-cancelled](bugs/qemu/memory-snapshot-is-not-cancelled.md), [rejected-detach-unplugs-later](bugs/qemu/rejected-detach-unplugs-later.md),
+  [released-domain-hangs-at-gate](bugs/qemu/released-domain-hangs-at-gate.md), [resize-undoes-suspend](bugs/qemu/resize-undoes-suspend.md),
+  [resume-during-restart-fails-requests](bugs/qemu/resume-during-restart-fails-requests.md),
+  [transient-domain-reboots-after-power-off](bugs/qemu/transient-domain-reboots-after-power-off.md),
+  [tunnelled-abort-hangs-libvirtd](bugs/qemu/tunnelled-abort-hangs-libvirtd.md), [write-through-lost-on-later-overlay](bugs/qemu/write-through-lost-on-later-overlay.md)
 - **repair:** [recover-fails-on-former-members](bugs/repair/recover-fails-on-former-members.md),
   [truncation-skips-updated-hosts](bugs/repair/truncation-skips-updated-hosts.md), [two-zones-never-rebuild](bugs/repair/two-zones-never-rebuild.md)
 - **rollout:** [old-standby-counts-as-healthy](bugs/rollout/old-standby-counts-as-healthy.md),
