@@ -411,6 +411,7 @@ void QemuVm::handle_event(const Json& event) {
   } else if (name == "RESET") {
     is_powered_off_ = false;
   } else if (name == "BLOCK_IO_ERROR" && get_string(event, "/data/action") == "stop") {
+    last_failure_time_ = get_time();
     request_failed_.set_value(true);
   } else if (name == "MIGRATION" && get_string(event, "/data/status") == "setup" && !is_incoming_ &&
              !is_unblocking_libvirt_ && !(transfer_ && transfer_->has_started())) {

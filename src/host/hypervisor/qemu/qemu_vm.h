@@ -215,7 +215,7 @@ class QemuVm : public hypervisor::VirtualMachine {
   bool is_cleanup_pending_ = false;
   bool has_interrupted_requests_ = false;
   uint64_t interrupt_count_ = 0;
-  // Of the latest interruption, or the latest run state io-error.
+  // Of the latest interruption, BLOCK_IO_ERROR event or run state io-error.
   TimePoint last_failure_time_ = TimePoint::min();
   bool is_detached_ = false;
   // Set by delay_destruction.
