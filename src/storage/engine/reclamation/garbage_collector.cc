@@ -68,6 +68,10 @@ Task<Result<>> GarbageCollector::run_passes() {
     poll_time =
         may_need_space && (has_victim || !retries_.empty()) ? get_time() + backoff.take_delay() : kNoDeadline;
     examined_checkpoint_count_ = engine_.statistics.checkpoint_count;
+    // A pass may have started during the first checkpoint.
+    if (examined_checkpoint_count_ > 0) {
+      engine_.segments.mark_as_examined();
+    }
     engine_.progress.notify_all();
   }
 }
