@@ -182,10 +182,13 @@ class EtcdStore : public MetadataStore {
     etcd::RangeRequest probe;
     probe.set_key("/handoff/absent");
     CO_RETURN_IF_ERROR(co_await call_any(&etcd::KV::Stub::AsyncRange, probe));
+    // Another call may have selected a member that lags. A linearizable read makes it catch up.
+    EtcdEndpoint& endpoint = endpoints_[endpoint_index_];
+    CO_RETURN_IF_ERROR(co_await call_endpoint(endpoint, &etcd::KV::Stub::AsyncRange, probe, kCallTimeout));
     const etcd::Empty request;
-    CO_ASSIGN_OR_RETURN(const auto status,
-                        co_await call_endpoint(endpoints_[endpoint_index_],
-                                               &etcd::Maintenance::Stub::AsyncStatus, request, kCallTimeout));
+    CO_ASSIGN_OR_RETURN(
+        const auto status,
+        co_await call_endpoint(endpoint, &etcd::Maintenance::Stub::AsyncStatus, request, kCallTimeout));
     co_return status.raft_index();
   }
 
