@@ -161,6 +161,18 @@ def test_the_memory_copy_waits_for_the_end_of_a_storage_outage(guest):
     guest.assert_runs_only_on("host-1")
 
 
+@pytest.mark.known_bug("refused_migration_pauses", "the refused migration has stopped the guest")
+def test_a_refusal_during_a_storage_outage_does_not_stop_the_guest(make_cluster):
+    guest = QemuGuest(start_qemu_cluster(make_cluster()))
+    # The timeout exceeds the lease, after which each request of the guest waits.
+    migration_id, source = guest.start_limited_migration("host-0", "host-1", "--converge-timeout", "8s")
+    with freeze_storage_quorum(guest.cluster):
+        wait_until(lambda: source.execute_command("query-migrate")["status"] in ("cancelled", "failed"),
+                   "the RAM copy has ended")
+    assert "STOP" not in source.list_event_names(), "the refused migration has stopped the guest"
+    guest.wait_for_outcome(migration_id, "refused")
+
+
 def test_the_source_resumes_the_guest_if_storage_stalls_at_the_commit(guest):
     source = guest.find_process("host-0").connect_monitor()
     migration_id = guest.hold_migration("host-1", "commit", SHORT_HOLD, pause_deadline="3s")

@@ -11,10 +11,10 @@ import resource
 import socket
 import statistics
 import time
-from pathlib import Path
 
 import pytest
 
+from harness.cpu_time import measure_cpu_seconds
 from harness.nbd_client import MIB, connect_to_export
 from harness.raw_nbd import READ, TRIM, WRITE, connect_raw_socket, encode_request, receive_replies
 
@@ -41,17 +41,6 @@ def open_connections():
         cleanup.callback(resource.setrlimit, resource.RLIMIT_NOFILE, limits)
         yield lambda attachment, count: [cleanup.enter_context(connect_raw_socket(attachment))
                                          for _ in range(count)]
-
-
-def measure_cpu_seconds(pid, function, *arguments):
-    """Returns the CPU time that the process uses during function(*arguments)."""
-    def read_cpu_seconds():
-        paths = Path(f"/proc/{pid}/task").glob("*/schedstat")
-        return sum(int(path.read_text().split()[0]) for path in paths) / 1e9
-
-    initial_seconds = read_cpu_seconds()
-    function(*arguments)
-    return read_cpu_seconds() - initial_seconds
 
 
 @pytest.mark.known_bug("many_nbd_connections_stall_host", "the cost of a write grows with the connections")

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.full_pool import write_mebibytes
 from harness.nbd_client import MIB, connect_to_export, write_flushed_data
 from harness.polling import wait_until
 from harness.timeouts import poll_condition, select_timeout
@@ -131,3 +132,22 @@ def test_a_clone_can_be_reverted_to_its_origin_but_not_to_an_ancestor(cluster):
     origin_result = cluster.run_json("disk", "revert", "clone", "--snapshot", "tuesday", exit_code=None)
     assert "error" not in origin_result, "the revert to the origin is refused"
     assert "error" in ancestor_result
+
+
+@pytest.mark.known_bug("export_during_revert_not_found", "the export reports not_found for an existing disk")
+def test_an_export_does_not_report_a_disk_as_missing_after_its_revert(cluster):
+    export = connect_to_export(cluster.attach_new_disk("data", size=LARGE_IMAGE_SIZE))
+    cluster.run_json("snapshot", "create", "empty", "--disk", "data")
+    write_mebibytes(export, 0, LARGE_IMAGE_SIZE // MIB)
+    export.flush()
+    cluster.run_json("disk", "detach", "data")
+    wait_until(lambda: cluster.sum_storage_field("live_bytes") >= 3 * LARGE_IMAGE_SIZE,
+               "the servers report three replicas of the data")
+    with hold_export(cluster, "data") as finish_export, \
+            start_command(cluster, "disk", "revert", "data", "--snapshot", "empty") as revert:
+        if poll_condition(lambda: revert.poll() is not None, 60):
+            assert revert.returncode == 0, revert.communicate()
+        poll_condition(lambda: cluster.sum_storage_field("live_bytes") < LARGE_IMAGE_SIZE // 2, 60)
+        result = finish_export()
+    assert result.get("error", {}).get("code") != "not_found", \
+        f"the export reports not_found for an existing disk: {result}"

@@ -127,3 +127,20 @@ def test_a_drain_ends_after_a_snapshot_deletion_in_a_full_pool(cluster, request)
                              "--converge-timeout", "1s")
     wait_until(lambda: cluster.run_json("drain", "show", drain["id"], exit_code=None)["state"] != "running",
                "the drain has ended", select_timeout(request))
+
+
+@pytest.mark.known_bug("snapshot_space_kept", "the overwritten data of the deleted snapshot is freed")
+def test_a_disk_frees_the_data_of_a_deleted_snapshot_that_it_overwrites(cluster, request):
+    def measure_mebibytes():
+        return cluster.sum_storage_field("live_bytes") / 3 / MIB
+
+    export = create_disk_with_snapshots(cluster, monday=(0, 16))
+    cluster.run_json("snapshot", "delete", "monday")
+    log_path = cluster.directory / "logs/controller-0.log"
+    wait_until(lambda: "merged a layer" in log_path.read_text(), "the deletion has ended")
+    write_mebibytes(export, 0, 40)
+    export.flush()
+    wait_until(lambda: measure_mebibytes() >= 40, "the servers report the writes")
+    # One report can precede the last writes, so a single small value is no evidence.
+    wait_until(lambda: not poll_condition(lambda: measure_mebibytes() > 44, 30),
+               "the overwritten data of the deleted snapshot is freed", select_timeout(request, 5))

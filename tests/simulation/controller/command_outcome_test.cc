@@ -1,6 +1,7 @@
 // The outcome of a command matches its effect, also if a host is paused or deleted.
 
 #include "tests/simulation/controller/ownership_test.h"
+#include "tests/support/known_bug.h"
 #include "tests/support/simulator/network/socket_table.h"
 
 namespace handoff::sim {
@@ -83,6 +84,21 @@ TEST_F(CommandOutcomeTest, DeletionOfTheHostEndsTheWaitForItsUnansweredIncomingA
   call("DeleteHost", "name: 'host-1'");
   EXPECT_EQ(wait_for_state("DetachDisk"), v1::COMMAND_STATE_SUCCEEDED);
   call("DeleteDisk", "name: 'd'");
+}
+
+TEST_F(CommandOutcomeTest, DeletedHostThatWasOnlyPausedCreatesNoExportOfADetachedDisk) {
+  attach_after_host_1();
+  pause_host(1);
+  EXPECT_ERROR(try_call("AttachDisk", "name: 'd' host: 'host-1' mode: ATTACH_MODE_INCOMING"),
+               ErrorCode::kPending);
+  wait_until_down("host-1");
+  EXPECT_ERROR(try_call("DetachDisk", "name: 'd'"), ErrorCode::kPending);
+  call("DeleteHost", "name: 'host-1'");
+  ASSERT_EQ(wait_for_state("DetachDisk"), v1::COMMAND_STATE_SUCCEEDED);
+  resume_host(1);
+  const bool has_incoming_export =
+      wait_until([&] { return call<v1::Disk>("GetDisk", "name: 'd'").incoming_size() > 0; }, 30s);
+  EXPECT_KNOWN_BUG("incoming_export_reappears", "has_incoming_export", EXPECT_FALSE(has_incoming_export));
 }
 
 TEST_F(CommandOutcomeTest, TransferOfPausedHostsIsPendingUntilItHasRun) {

@@ -1,4 +1,5 @@
 #include "tests/simulation/replication/replication_cluster.h"
+#include "tests/support/known_bug.h"
 
 namespace handoff::replication {
 namespace {
@@ -62,6 +63,15 @@ TEST_F(FailedTakeoverTest, OwnerSurvivesTakeoverThatIsClosedDuringTheLeaseWait) 
   status = make_error(ErrorCode::kUnavailable, "a later request has closed the group");
 
   EXPECT_ERROR(second_host.run(takeover.wait()), ErrorCode::kUnavailable);
+  expect_first_serves();
+}
+
+TEST_F(FailedTakeoverTest, LateFenceOfARejectedTakeoverDoesNotStallTheOwner) {
+  fence_all_replicas(first_host.group->get_epoch() + 3);
+
+  const bool has_owner_stalled = simulation.run_until([&] { return !first_host.can_serve(); }, 10s) &&
+                                 !simulation.run_until([&] { return first_host.can_serve(); }, 1s);
+  EXPECT_KNOWN_BUG("rejected_takeover_stalls_owner", "has_owner_stalled", EXPECT_FALSE(has_owner_stalled));
   expect_first_serves();
 }
 
