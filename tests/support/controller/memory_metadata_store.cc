@@ -184,6 +184,7 @@ void MemoryMetadataStore::restore_backup(const Backup& backup) {
       watch->changed.notify_all();
     }
   }
+  ++restore_count_;
   raft_index_ = 0;
   leases_.clear();
   values_.clear();

@@ -29,6 +29,7 @@ class MemoryMetadataStore : public controller::MetadataStore {
   // starts a new Raft log.
   Backup create_backup() const;
   void restore_backup(const Backup& backup);
+  uint64_t get_restore_count() const { return restore_count_; }
   // Delivers every transaction whose response was lost a second time.
   void replay_lost_transactions();
   uint64_t get_written_bytes() const { return written_bytes_; }
@@ -72,6 +73,7 @@ class MemoryMetadataStore : public controller::MetadataStore {
   std::vector<controller::Transaction> lost_transactions_;
   int64_t last_lease_id_ = 0;
   uint64_t raft_index_ = 0;
+  uint64_t restore_count_ = 0;
   uint64_t written_bytes_ = 0;
   uint64_t read_entry_count_ = 0;
   std::vector<std::weak_ptr<Watch>> watches_;

@@ -337,7 +337,8 @@ Task<> declare_virtual_servers_lost(Fleet& fleet, const DataLossServers& data_lo
 // The runbook's procedure for a catalog that waits, after a restore of etcd, for a destroyed member.
 Task<> declare_catalog_members_lost(Fleet& fleet, const DataLossServers& data_loss_servers) {
   const auto catalog = co_await fleet.call_api<v1::Catalog>("GetCatalog");
-  if (!catalog || catalog->status().reason().find("etcd was restored") == std::string::npos) {
+  if (fleet.controllers.get_store().get_restore_count() == 0 || !catalog ||
+      catalog->status().reason().find("etcd was restored") == std::string::npos) {
     co_return;
   }
   for (const std::string& name : catalog->status().members()) {
