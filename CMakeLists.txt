@@ -3,7 +3,7 @@ if(NOT DEFINED CMAKE_CXX_COMPILER AND NOT DEFINED ENV{CXX})
   set(CMAKE_C_COMPILER clang-19)
   set(CMAKE_CXX_COMPILER clang++-19)
 endif()
-project(handoff VERSION 0.3.0 LANGUAGES C CXX)
+project(handoff VERSION 0.3.1 LANGUAGES C CXX)
 
 include(cmake/compiler.cmake)
 include(cmake/dependencies.cmake)

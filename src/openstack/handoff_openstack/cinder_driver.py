@@ -52,7 +52,7 @@ def format_base_image_name(image_meta: dict[str, Any]) -> str:
 class HandoffDriver(driver.VolumeDriver):  # type: ignore[misc]
     """Disks and snapshots have Cinder's names, such as volume-ID, so the driver keeps no state."""
 
-    VERSION = "0.3.0"
+    VERSION = "0.3.1"
 
     def __init__(self, *arguments: Any, **options: Any) -> None:
         super().__init__(*arguments, **options)
