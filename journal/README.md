@@ -657,19 +657,26 @@ They are not part of the counts above.
   [drain-waits-forever-for-stuck-seal](bugs/controller/drain-waits-forever-for-stuck-seal.md),
   [existing-disk-not-found-during-vm-delete](bugs/controller/existing-disk-not-found-during-vm-delete.md),
   [flatten-skips-snapshots-before-revert](bugs/controller/flatten-skips-snapshots-before-revert.md),
+  [full-etcd-quota-leaves-no-leader](bugs/controller/full-etcd-quota-leaves-no-leader.md), [incoming-export-reappears](bugs/controller/incoming-export-reappears.md),
   [rebalance-ignores-empty-host](bugs/controller/rebalance-ignores-empty-host.md), [rejected-snapshot-blocks-disk](bugs/controller/rejected-snapshot-blocks-disk.md),
   [rejected-start-boots-powered-off-vm](bugs/controller/rejected-start-boots-powered-off-vm.md),
   [removed-interface-leaves-dangling-mac-entry](bugs/controller/removed-interface-leaves-dangling-mac-entry.md),
+  [restart-on-old-host-drops-serials](bugs/controller/restart-on-old-host-drops-serials.md),
   [revert-accepts-ancestor-of-origin](bugs/controller/revert-accepts-ancestor-of-origin.md),
   [stalled-drain-inflates-later-estimates](bugs/controller/stalled-drain-inflates-later-estimates.md),
   [start-in-outage-kills-live-guest](bugs/controller/start-in-outage-kills-live-guest.md),
   [status-demands-reboot-of-new-domains](bugs/controller/status-demands-reboot-of-new-domains.md)
-- **host:** [drain-misses-domains-without-libvirtd](bugs/host/drain-misses-domains-without-libvirtd.md),
+- **host:** [daemon-crash-kills-domain](bugs/host/daemon-crash-kills-domain.md),
+  [daemon-crash-kills-vms-with-snapshots](bugs/host/daemon-crash-kills-vms-with-snapshots.md),
+  [drain-misses-domains-without-libvirtd](bugs/host/drain-misses-domains-without-libvirtd.md),
   [snapshot-of-busy-disk-never-ends](bugs/host/snapshot-of-busy-disk-never-ends.md),
   [snapshots-stall-idle-host-every-second](bugs/host/snapshots-stall-idle-host-every-second.md)
-- **import-export:** [flatten-releases-image-under-export](bugs/import-export/flatten-releases-image-under-export.md),
+- **import-export:** [export-during-revert-not-found](bugs/import-export/export-during-revert-not-found.md),
+  [flatten-releases-image-under-export](bugs/import-export/flatten-releases-image-under-export.md),
   [later-exports-block-flattening](bugs/import-export/later-exports-block-flattening.md)
-- **migration:** [stalled-flush-blocks-later-drain](bugs/migration/stalled-flush-blocks-later-drain.md)
+- **migration:** [drain-of-vms-with-snapshots-never-ends](bugs/migration/drain-of-vms-with-snapshots-never-ends.md),
+  [frozen-source-keeps-guest-paused](bugs/migration/frozen-source-keeps-guest-paused.md), [migration-refused](bugs/migration/migration-refused.md),
+  [paused-guest-runs](bugs/migration/paused-guest-runs.md), [stalled-flush-blocks-later-drain](bugs/migration/stalled-flush-blocks-later-drain.md)
 - **nbd:** [many-nbd-connections-stall-host](bugs/nbd/many-nbd-connections-stall-host.md)
 - **openstack:** [attach-kills-started-guest](bugs/openstack/attach-kills-started-guest.md),
   [drain-ignores-incoming-resize](bugs/openstack/drain-ignores-incoming-resize.md), [drain-passes-during-cell-outage](bugs/openstack/drain-passes-during-cell-outage.md),
@@ -682,7 +689,8 @@ They are not part of the counts above.
   [paused-instance-runs-after-daemon-restart](bugs/openstack/paused-instance-runs-after-daemon-restart.md),
   [reboot-on-cordoned-host-stops-guest](bugs/openstack/reboot-on-cordoned-host-stops-guest.md),
   [start-before-host-daemon-fails](bugs/openstack/start-before-host-daemon-fails.md)
-- **ownership:** [reload-beside-full-server-blocks-disk](bugs/ownership/reload-beside-full-server-blocks-disk.md),
+- **ownership:** [rejected-takeover-stalls-owner](bugs/ownership/rejected-takeover-stalls-owner.md),
+  [reload-beside-full-server-blocks-disk](bugs/ownership/reload-beside-full-server-blocks-disk.md),
   [resize-hangs-with-virtual-server-down](bugs/ownership/resize-hangs-with-virtual-server-down.md)
 - **qemu:** [aborted-migration-fails-guest-writes](bugs/qemu/aborted-migration-fails-guest-writes.md),
   [adoption-resumes-paused-domain](bugs/qemu/adoption-resumes-paused-domain.md),
@@ -690,21 +698,26 @@ They are not part of the counts above.
   [drain-capped-after-virsh-migrate](bugs/qemu/drain-capped-after-virsh-migrate.md),
   [drain-disconnects-libvirt-mac-table-guest](bugs/qemu/drain-disconnects-libvirt-mac-table-guest.md),
   [libvirtd-restart-kills-arriving-guest](bugs/qemu/libvirtd-restart-kills-arriving-guest.md),
-  [memory-snapshot-is-not-cancelled](bugs/qemu/memory-snapshot-is-not-cancelled.md), [rejected-detach-unplugs-later](bugs/qemu/rejected-detach-unplugs-later.md),
+  [memory-snapshot-is-not-cancelled](bugs/qemu/memory-snapshot-is-not-cancelled.md), [pivot-crashes-qemu](bugs/qemu/pivot-crashes-qemu.md),
+  [refused-migration-pauses](bugs/qemu/refused-migration-pauses.md), [rejected-detach-unplugs-later](bugs/qemu/rejected-detach-unplugs-later.md),
   [released-domain-hangs-at-gate](bugs/qemu/released-domain-hangs-at-gate.md), [resize-undoes-suspend](bugs/qemu/resize-undoes-suspend.md),
   [resume-during-restart-fails-requests](bugs/qemu/resume-during-restart-fails-requests.md),
   [transient-domain-reboots-after-power-off](bugs/qemu/transient-domain-reboots-after-power-off.md),
-  [tunnelled-abort-hangs-libvirtd](bugs/qemu/tunnelled-abort-hangs-libvirtd.md), [write-through-lost-on-later-overlay](bugs/qemu/write-through-lost-on-later-overlay.md)
+  [tunnelled-abort-hangs-libvirtd](bugs/qemu/tunnelled-abort-hangs-libvirtd.md), [virsh-reboot-powers-off](bugs/qemu/virsh-reboot-powers-off.md),
+  [write-through-lost-on-later-overlay](bugs/qemu/write-through-lost-on-later-overlay.md)
 - **repair:** [recover-fails-on-former-members](bugs/repair/recover-fails-on-former-members.md),
   [truncation-skips-updated-hosts](bugs/repair/truncation-skips-updated-hosts.md), [two-zones-never-rebuild](bugs/repair/two-zones-never-rebuild.md)
 - **rollout:** [old-standby-counts-as-healthy](bugs/rollout/old-standby-counts-as-healthy.md),
-  [rollout-accepts-crashing-etcd](bugs/rollout/rollout-accepts-crashing-etcd.md), [rollout-counts-dead-controller](bugs/rollout/rollout-counts-dead-controller.md),
+  [rollout-accepts-crashing-etcd](bugs/rollout/rollout-accepts-crashing-etcd.md), [rollout-cordon-loses-zone](bugs/rollout/rollout-cordon-loses-zone.md),
+  [rollout-counts-dead-controller](bugs/rollout/rollout-counts-dead-controller.md),
+  [rollout-fails-hosts-after-runner-zone-loss](bugs/rollout/rollout-fails-hosts-after-runner-zone-loss.md),
   [rollout-spreads-patch-on-shared-machines](bugs/rollout/rollout-spreads-patch-on-shared-machines.md),
   [rollout-takes-etcd-restart-for-reboot](bugs/rollout/rollout-takes-etcd-restart-for-reboot.md)
+- **security:** [handshake-stall](bugs/security/handshake-stall.md)
 - **storage:** [concurrent-merges-fill-pool](bugs/storage/concurrent-merges-fill-pool.md), [full-pool-refuses-slower-disk](bugs/storage/full-pool-refuses-slower-disk.md),
   [oldest-first-deletion-frees-nothing-on-full-pool](bugs/storage/oldest-first-deletion-frees-nothing-on-full-pool.md),
   [slow-link-forwarder-delays-flushes](bugs/storage/slow-link-forwarder-delays-flushes.md), [slow-link-server-paces-drain](bugs/storage/slow-link-server-paces-drain.md),
   [small-latest-snapshot-keeps-space-on-full-pool](bugs/storage/small-latest-snapshot-keeps-space-on-full-pool.md),
-  [snapshot-delete-frees-nothing-on-full-pool](bugs/storage/snapshot-delete-frees-nothing-on-full-pool.md),
+  [snapshot-delete-frees-nothing-on-full-pool](bugs/storage/snapshot-delete-frees-nothing-on-full-pool.md), [snapshot-space-kept](bugs/storage/snapshot-space-kept.md),
   [stalled-forwarder-stops-flushes](bugs/storage/stalled-forwarder-stops-flushes.md),
   [stalled-local-replica-delays-reads](bugs/storage/stalled-local-replica-delays-reads.md)

@@ -328,7 +328,7 @@ TEST_F(DomainStopTest, FailedRequestAfterAPauseDoesNotWaitForStalledStorage) {
     pause_guest();
     co_await sleep_for(20ms);
     qemu_.send_message({{"event", "RESUME"}});
-    // QEMU drops this event only within 1 s of another.
+    // QEMU 10 delays this event only within 1 s of another.
     qemu_.send_message({{"event", "BLOCK_IO_ERROR"}, {"data", {{"action", "stop"}}}});
     qemu_.stopped_run_state = "io-error";
     qemu_.stop_guest();
