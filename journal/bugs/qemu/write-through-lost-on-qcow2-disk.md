@@ -20,7 +20,7 @@ right after libvirt's `cont`.
 
 **Failure.** The first version trusted the mode with which a device starts. A run on every bus showed that QEMU turns the cache of
 an IDE or SATA disk on when it loads the state. Such a raw disk keeps the write-through exports, and one with qcow2 aborts the
-migration. A qcow2 image or overlay that such a guest gets after a migration is [still exposed](write-through-lost-on-later-overlay.md).
+migration. A qcow2 image or overlay that such a guest gets after a migration was exposed, and is [now refused](write-through-lost-on-later-overlay.md).
 
 **Cost.** The cache also starts off after a reboot within that QEMU. A migration aborts if the guest turns a cache off during it,
 and from an older source unless the XML turns that cache off. A guest that 0.3.0 has migrated stays exposed until its next

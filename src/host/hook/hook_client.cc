@@ -38,8 +38,9 @@ Task<Result<>> HookClient::attach_vm(std::string vm_name, std::string refusal, b
   co_return {};
 }
 
-Task<Result<>> HookClient::pin_vm(std::string vm_name) {
+Task<Result<>> HookClient::pin_vm(std::string vm_name, bool replaces_image) {
   wire::PinVmRequest request;
+  request.set_replaces_image(replaces_image);
   request.set_vm_name(std::move(vm_name));
   CO_RETURN_IF_ERROR(co_await client_.call(wire::kPinVm, std::move(request), kRequestTimeout));
   co_return {};

@@ -18,7 +18,7 @@ class HookClient {
   // those of AttachVmRequest.
   Task<Result<>> attach_vm(std::string vm_name, std::string refusal = "", bool is_paused = false);
   // See PinVmRequest.
-  Task<Result<>> pin_vm(std::string vm_name);
+  Task<Result<>> pin_vm(std::string vm_name, bool replaces_image);
 
   // The steps in which libvirt boots an externally managed VM. The first returns once the host serves its
   // disks. See protocol/methods/external_migration_methods.h for the others.

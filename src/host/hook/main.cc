@@ -5,6 +5,7 @@
 #include <pugixml.hpp>
 
 #include "base/runtime/shard_group.h"
+#include "host/hook/exit_code.h"
 #include "host/hook/hook_client.h"
 
 namespace handoff::host {
@@ -74,10 +75,11 @@ Result<> run_start_hook(const std::string& socket_path, std::string_view operati
   });
 }
 
-Result<> run_pin_hook(const std::string& socket_path, pugi::xml_node status) {
+Result<> run_pin_hook(const std::string& socket_path, pugi::xml_node status, bool replaces_image) {
   const std::string vm_name =
       status.child("domain").select_node(kMarkerPath).node().attribute("name").value();
-  Result<> result = call_host(socket_path, [&](HookClient& client) { return client.pin_vm(vm_name); });
+  Result<> result =
+      call_host(socket_path, [&](HookClient& client) { return client.pin_vm(vm_name, replaces_image); });
   // Until its reload after an upgrade, a daemon of version 0.3 gives this answer to the first resume of a
   // boot.
   const bool is_old_boot = !result && result.error().message.ends_with(" does not run vm " + vm_name) &&
@@ -88,9 +90,9 @@ Result<> run_pin_hook(const std::string& socket_path, pugi::xml_node status) {
 // Prints nothing unless the domain's XML must change.
 Result<> run_hook(const std::string& socket_path, const std::string& domain_name,
                   std::string_view operation) {
-  // The lock driver sends these two operations, without any XML.
-  if (operation == "pin") {
-    return run_pin_hook(socket_path, load_status(domain_name).child("domstatus"));
+  // The lock driver sends these three operations, without any XML.
+  if (operation == "pin" || operation == "pin-replacement") {
+    return run_pin_hook(socket_path, load_status(domain_name).child("domstatus"), operation != "pin");
   }
   if (operation == "supervise") {
     return run_start_hook(socket_path, operation, load_status(domain_name).child("domstatus").child("domain"),
@@ -139,7 +141,8 @@ int main(int argc, char** argv) {
   }
   if (const auto result = handoff::host::run_hook(argv[2], argv[3], argv[4]); !result) {
     fmt::print(stderr, "handoff: {}\n", result.error().message);
-    return EXIT_FAILURE;
+    return result.error().code == handoff::ErrorCode::kLimitExceeded ? handoff::host::kRefusalExitCode
+                                                                     : EXIT_FAILURE;
   }
   return EXIT_SUCCESS;
 }

@@ -1,5 +1,6 @@
-# libvirtd loads it, and provides virReportErrorHelper.
+# libvirtd loads it, and provides virReportErrorHelper and virThreadJobGet.
 add_library(handoff_lock_driver MODULE lock_driver.cc)
+target_include_directories(handoff_lock_driver PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(handoff_lock_driver PRIVATE pugixml)
 # libvirtd has no sanitizer's runtime.
 target_compile_options(handoff_lock_driver PRIVATE -fno-sanitize=all)

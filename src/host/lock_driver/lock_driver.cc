@@ -17,9 +17,13 @@
 #include <span>
 #include <string>
 
+#include "host/hook/exit_code.h"
+
 // NOLINTNEXTLINE(readability-identifier-naming)
 extern "C" void virReportErrorHelper(int domain, int code, const char* file, const char* function,
                                      size_t line, const char* format, ...);
+// NOLINTNEXTLINE(readability-identifier-naming)
+extern "C" const char* virThreadJobGet();
 
 namespace {
 
@@ -71,6 +75,14 @@ bool needs_pin(const Request& request, const pugi::xml_document& status) {
   return job != "start" && !job.starts_with("migration") && !is_read_only && !is_reboot_thread();
 }
 
+// The status file does not distinguish a block copy from a hot plug, but the name of the thread's RPC does.
+bool is_replacing_image() {
+  const char* job_name = virThreadJobGet();
+  const std::string_view name = job_name != nullptr ? job_name : "";
+  return name.ends_with("DomainSnapshotCreateXML") || name.ends_with("DomainBlockCopy") ||
+         name.ends_with("DomainBlockRebase");
+}
+
 // An adopted domain's export is DISK.0.ATTACHMENT_ID, and a definition may have only DISK.
 std::string_view get_disk_name(std::string_view export_name) {
   constexpr size_t kSuffixSize = 19;
@@ -95,13 +107,16 @@ bool is_definition_unbound(const Request& request, const pugi::xml_document& sta
   return false;
 }
 
-bool run_hook(std::string domain_name, std::string operation) {
+// Returns the hook's exit code, or -1 if it has none.
+int run_hook(std::string domain_name, std::string operation) {
   std::string program = "/etc/libvirt/hooks/qemu.d/handoff";
   const std::array<char*, 4> arguments{program.data(), domain_name.data(), operation.data(), nullptr};
   pid_t pid = 0;
   int status = 0;
-  return posix_spawn(&pid, program.c_str(), nullptr, nullptr, arguments.data(), environ) == 0 &&
-         TEMP_FAILURE_RETRY(waitpid(pid, &status, 0)) == pid && status == 0;
+  const bool has_ended =
+      posix_spawn(&pid, program.c_str(), nullptr, nullptr, arguments.data(), environ) == 0 &&
+      TEMP_FAILURE_RETRY(waitpid(pid, &status, 0)) == pid;
+  return has_ended && WIFEXITED(status) ? WEXITSTATUS(status) : -1;
 }
 
 int check_version(unsigned version, const char* /*config_path*/, unsigned /*flags*/) {
@@ -143,7 +158,7 @@ int acquire_resources(Manager* manager, const char* state, unsigned flags, int /
       status.select_node("/domstatus/domain/metadata/*[namespace-uri()='urn:handoff:domain:1']").node();
   if (!marker.attribute("attachment").empty() &&
       status.select_node("/domstatus/job[@async='start']") != nullptr) {
-    return run_hook(request.domain_name, "supervise")
+    return run_hook(request.domain_name, "supervise") == 0
                ? 0
                : report_error("handoff-host does not supervise domain " + request.domain_name +
                               ", so its guest must not run; libvirtd's log has the cause");
@@ -151,7 +166,14 @@ int acquire_resources(Manager* manager, const char* state, unsigned flags, int /
   if (marker.empty() || !needs_pin(request, status)) {
     return 0;
   }
-  if (!run_hook(request.domain_name, "pin")) {
+  const bool replaces_image = is_replacing_image();
+  const int exit_code = run_hook(request.domain_name, replaces_image ? "pin-replacement" : "pin");
+  if (replaces_image && exit_code == handoff::host::kRefusalExitCode) {
+    return report_error("a migration has turned on a write cache of domain " + request.domain_name +
+                        " that its guest does not flush, so a snapshot or block copy could lose writes; "
+                        "stop and start the domain first");
+  }
+  if (exit_code != 0) {
     return report_error("handoff-host did not pin domain " + request.domain_name +
                         " to this host, so it cannot get another image; libvirtd's log has the cause");
   }

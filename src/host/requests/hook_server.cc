@@ -63,7 +63,8 @@ HostedGroup* find_vm_group(const std::string& vm_name, HostShard& shard) {
 }
 
 // Returns whether this shard has the VM. It retries while the group is reacquired, as for a snapshot.
-Task<Result<bool>> commit_pin(std::string vm_name, HostShard& shard) {
+Task<Result<bool>> commit_pin(wire::PinVmRequest request, HostShard& shard) {
+  const std::string& vm_name = request.vm_name();
   for (; HostedGroup* group = find_vm_group(vm_name, shard); co_await sleep_for(kPinRetryInterval)) {
     attachment::Attachment& attachment = group->get_attachment();
     if (auto* incoming = group->get_incoming(); incoming != nullptr && !incoming->has_started_acquiring()) {
@@ -75,6 +76,12 @@ Task<Result<bool>> commit_pin(std::string vm_name, HostShard& shard) {
       co_return true;
     }
     if (attachment.get_vm() != nullptr) {
+      // The guest sends no flush, and QEMU would keep the metadata of a qcow2 image in memory.
+      if (request.replaces_image() && attachment.get_access().is_write_through()) {
+        co_return make_error(ErrorCode::kLimitExceeded,
+                             "a migration has turned on a write cache of vm {}; stop and start the VM",
+                             vm_name);
+      }
       CO_RETURN_IF_ERROR(attachment.get_vm()->pin_until_change_ends());
       if (co_await attachment.get_ownership().wait_for_pin_commit()) {
         co_return true;
@@ -212,8 +219,8 @@ Task<Result<rpc::Reply<wire::Empty>>> HookServer::pin_vm(rpc::Call<wire::PinVmRe
   const std::string& vm_name = call.message.vm_name();
   return wait_for_owning_shard(
       shards_.call_all(runtime_,
-                       [vm_name](HostShard& shard) {
-                         return run_with_timeout(commit_pin(vm_name, shard), kPinTimeout,
+                       [request = call.message](HostShard& shard) {
+                         return run_with_timeout(commit_pin(request, shard), kPinTimeout,
                                                  "the commit of the pin");
                        }),
       {ErrorCode::kFailedPrecondition, fmt::format("host {} does not have vm {}", host_name_, vm_name)});

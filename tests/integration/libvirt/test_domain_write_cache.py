@@ -6,8 +6,9 @@ import pytest
 
 from harness.domain import (define_minimal_domain, format_handoff_disk, start_libvirt_cluster,
                             start_minimal_domain)
+from harness.libvirt import DEFAULT_VERSION
 from harness.polling import wait_until
-from harness.programs import run_program
+from harness.programs import get_program_path, run_program
 from harness.qemu import LONG_PAUSE_DEADLINE
 from harness.virsh_migration import VirshGuest, start_virsh_cluster
 
@@ -97,17 +98,17 @@ def test_a_usb_disk_keeps_writing_through(make_cluster, make_libvirtd, tmp_path)
         assert "writethrough" in blocks
 
 
-def migrate_sata_domain(make_cluster, make_libvirtd, directory, image_format):
+def migrate_sata_domain(make_cluster, make_libvirtd, directory, image_format, version=DEFAULT_VERSION):
     """Returns the cluster and the migration. QEMU turns such a disk's cache on when it loads the guest."""
-    libvirtds = [make_libvirtd(f"host-{index}").start() for index in (0, 1)]
-    cluster = start_libvirt_cluster(make_cluster(), libvirtds, "--host-option", "max-dirty-age=10m")
+    cluster = start_virsh_cluster(make_cluster(), make_libvirtd, "--host-option", "max-dirty-age=10m",
+                                  version=version)
     run_program("qemu-img", "create", "-f", image_format, directory / "image", "8M")
     cluster.import_image("empty", (directory / "image").read_bytes().ljust(8 << 20, b"\0"))
     cluster.run_json("disk", "create", "root", "--size", "16M", "--base", "empty")
     device = format_handoff_disk("root", "sda").replace("<target ", "<target bus='sata' ").replace(
         "type='raw' cache='none'", f"type='{image_format}' cache='directsync'")
-    start_minimal_domain(cluster, directory, device, firmware="")
-    wait_until(lambda: "rd_operations=0" not in libvirtds[0].run_virsh(
+    source = start_minimal_domain(cluster, directory, device, firmware="")
+    wait_until(lambda: "rd_operations=0" not in source.run_virsh(
         "qemu-monitor-command", "minimal", "--hmp", "info blockstats").stdout, "the BIOS has read the disk")
     return cluster, cluster.run_json("vm", "migrate", "minimal", "--to", "host-1", "--pause-deadline",
                                      LONG_PAUSE_DEADLINE, exit_code=None)
@@ -135,13 +136,45 @@ def test_a_raw_sata_disk_writes_through_its_export(make_cluster, make_libvirtd, 
     assert (tmp_path / "export").read_bytes()[:4096] == b"\7" * 4096
 
 
-@pytest.mark.known_bug("write_through_lost_on_later_overlay", "the overlay lacks an acknowledged write")
-def test_a_later_overlay_of_a_sata_disk_gets_each_write(make_cluster, make_libvirtd, tmp_path):
-    cluster, migration = migrate_sata_domain(make_cluster, make_libvirtd, tmp_path, "raw")
+@pytest.mark.parametrize("version", [9, 11])
+def test_a_later_overlay_of_a_sata_disk_gets_each_write(make_cluster, make_libvirtd, tmp_path, version):
+    """The overlay is refused until a restart of the domain has turned the cache off again."""
+    cluster, migration = migrate_sata_domain(make_cluster, make_libvirtd, tmp_path, "raw", version)
     assert migration["outcome"] == "completed"
+    run_virsh = cluster.libvirtds["host-1"].run_virsh
     path = tmp_path / "overlay.qcow2"
-    cluster.libvirtds["host-1"].run_virsh("snapshot-create-as", "minimal", "--disk-only", "--no-metadata",
-                                          f"--diskspec=sda,file={path}")
+    snapshot = ("snapshot-create-as", "minimal", "--disk-only", "--no-metadata",
+                f"--diskspec=sda,file={path}")
+    copy = ("blockcopy", "minimal", "sda", path, "--transient-job", "--wait", "--pivot", "--format=qcow2")
+
+    def assert_refused(*commands):
+        for command in commands:
+            assert "stop and start the domain" in run_virsh(*command, exit_code=1).stderr
+            assert not path.exists()
+            assert run_virsh("domstate", "minimal").stdout.strip() == "running"
+
+    wait_until(lambda: "minimal" in run_virsh("list", "--persistent").stdout, "the domain is defined")
+    assert_refused(snapshot, copy)
+    epoch = cluster.run_json("vm", "show", "minimal")["epoch"]
+    run_program(get_program_path("handoff-host"), "reload", cluster.get_nodes()["host-1"]["pid"])
+    wait_until(lambda: cluster.run_json("vm", "show", "minimal")["epoch"] > epoch
+               and run_virsh("domstate", "minimal").stdout.strip() == "running",
+               "the new daemon has the domain")
+    # Without a format, virsh calls virDomainBlockRebase.
+    assert_refused(snapshot, copy, copy[:-1])
+
+    run_virsh("suspend", "minimal")
+    run_virsh("resume", "minimal")
+    (tmp_path / "backup.xml").write_text(f"""<domainbackup><disks>
+      <disk name='sda' type='file'><target file='{tmp_path}/backup.qcow2'/></disk></disks></domainbackup>""")
+    run_virsh("backup-begin", "minimal", tmp_path / "backup.xml")
+    wait_until(lambda: "None" in run_virsh("domjobinfo", "minimal").stdout, "the backup has ended")
+    cluster.run_json("disk", "create", "data", "--size", "16M")
+    cluster.run_json("vm", "attach-disk", "minimal", "data", "--target", "vdb")
+
+    cluster.run_json("vm", "stop", "minimal")
+    cluster.run_json("vm", "start", "minimal", "--host", "host-1")
+    run_virsh(*snapshot, "--diskspec=vdb,snapshot=no")
     write_sata_disk(cluster)
     # A crash leaves the file as it is now.
     image = json.dumps({"driver": "qcow2", "file": {"filename": str(path)}, "backing": None})
