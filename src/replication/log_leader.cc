@@ -1,9 +1,12 @@
 #include "replication/log_leader.h"
 
+#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 #include <map>
 
 #include "base/common/guards.h"
 #include "base/common/log.h"
+#include "protocol/limits.h"
 #include "protocol/min_epoch.h"
 
 namespace handoff::replication {
@@ -267,16 +270,17 @@ Duration LogLeader::estimate_flush_latency() const {
   if (senders_.empty()) {
     return uncommitted_age;
   }
-  const auto get_latency = [&](const RemoteReplica& replica) {
-    const Duration latency = replica.shard->get_flow_control().get_append_latency();
-    return get_sender(replica).get_state() == ReplicaSender::State::kReplicating
-               ? latency
-               : std::max(latency, uncommitted_age);
-  };
+  // A stalled replica's latency grows with the clock, so each is read once.
+  boost::container::small_flat_map<const RemoteReplica*, Duration, 2 * wire::kReplicaCount> latencies;
+  for (const auto& replica : replicas_.get_replicas()) {
+    const Duration latency = replica->shard->get_flow_control().get_append_latency();
+    const bool is_replicating = get_sender(*replica).get_state() == ReplicaSender::State::kReplicating;
+    latencies[replica.get()] = is_replicating ? latency : std::max(latency, uncommitted_age);
+  }
   Duration quorum_latency = Duration::max();
-  for (const auto& candidate : replicas_.get_replicas()) {
-    const Duration latency = get_latency(*candidate);
-    if (replicas_.has_quorum([&](const RemoteReplica& replica) { return get_latency(replica) <= latency; })) {
+  for (const auto& [candidate, latency] : latencies) {
+    if (replicas_.has_quorum(
+            [&](const RemoteReplica& replica) { return latencies.at(&replica) <= latency; })) {
       quorum_latency = std::min(quorum_latency, latency);
     }
   }
