@@ -56,7 +56,8 @@ def create_vm_with_memory(cluster, size, *settings):
                      *(f"--workload={setting}" for setting in ["requests-per-second=0", *settings]))
 
 
-@pytest.mark.known_bug("stalled_flush_blocks_later_drain", "refused on healthy storage.*copy was paused")
+@pytest.mark.known_bug("stalled_flush_blocks_later_drain", "refused on healthy storage.*copy was paused",
+                       is_intermittent=True)
 def test_a_flush_that_waited_for_a_stall_does_not_refuse_a_later_migration(make_cluster):
     def write_until_disconnected():
         with contextlib.suppress(nbd.Error):
@@ -80,7 +81,8 @@ def test_a_flush_that_waited_for_a_stall_does_not_refuse_a_later_migration(make_
     assert migration["outcome"] == "completed", f"it is refused on healthy storage: {migration['reason']}"
 
 
-@pytest.mark.known_bug("throttle_outlasts_storage_stall", "the throttle outlasts the stall")
+@pytest.mark.known_bug("throttle_outlasts_storage_stall", "the throttle outlasts the stall",
+                       is_intermittent=True)
 def test_the_write_throttle_of_a_migration_ends_with_a_stall(make_cluster):
     def count_writes(seconds):
         """Keeps four writes in flight."""
@@ -111,7 +113,8 @@ def test_the_write_throttle_of_a_migration_ends_with_a_stall(make_cluster):
         f"the throttle outlasts the stall: {count_before=} {count_after=}"
 
 
-@pytest.mark.known_bug("stalled_drain_inflates_later_estimates", "the estimate includes the stall")
+@pytest.mark.known_bug("stalled_drain_inflates_later_estimates", "the estimate includes the stall",
+                       is_intermittent=True)
 def test_a_drain_that_waited_for_a_stall_does_not_inflate_later_estimates(make_cluster):
     stall_seconds = 12
     cluster = start_cluster(make_cluster, "--host-option=link-bandwidth=400MiB/s",

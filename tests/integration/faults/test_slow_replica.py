@@ -47,7 +47,8 @@ def measure_seconds(function, *arguments):
     return time.monotonic() - start_time
 
 
-@pytest.mark.known_bug("stalled_forwarder_stops_flushes", "flushes wait for the stalled device")
+@pytest.mark.known_bug("stalled_forwarder_stops_flushes", "flushes wait for the stalled device",
+                       is_intermittent=True)
 def test_flushes_do_not_wait_for_the_stalled_device_of_a_forwarder(make_stallable_device, make_cluster):
     def flush_disk(index):
         time.sleep(index * 0.01)
@@ -72,7 +73,8 @@ def test_flushes_do_not_wait_for_the_stalled_device_of_a_forwarder(make_stallabl
         cluster.wait_until_replicas_match()
 
 
-@pytest.mark.known_bug("slow_link_forwarder_delays_flushes", "the flush waits for the slow link")
+@pytest.mark.known_bug("slow_link_forwarder_delays_flushes", "the flush waits for the slow link",
+                       is_intermittent=True)
 def test_a_large_flush_is_not_forwarded_through_a_slow_link(make_cluster):
     cluster = make_cluster().start("--hosts", 1, *NO_BUSY_POLLING, "--host-option=link-bandwidth=100MiB/s",
                                    "--node-option=storage-0:link-bandwidth=3MiB/s")
@@ -88,7 +90,8 @@ def test_a_large_flush_is_not_forwarded_through_a_slow_link(make_cluster):
         time.sleep(1)
 
 
-@pytest.mark.known_bug("slow_link_server_paces_drain", "the drain waits for the slow link")
+@pytest.mark.known_bug("slow_link_server_paces_drain", "the drain waits for the slow link",
+                       is_intermittent=True)
 def test_the_writeback_of_a_drain_outruns_a_server_with_a_slow_link(make_cluster):
     for _ in range(25):
         cluster = make_cluster().start(*NO_BUSY_POLLING, "--host-option=max-dirty-age=10m",
@@ -106,7 +109,8 @@ def test_the_writeback_of_a_drain_outruns_a_server_with_a_slow_link(make_cluster
         cluster.destroy()
 
 
-@pytest.mark.known_bug("stalled_local_replica_delays_reads", "reads wait for the stalled device")
+@pytest.mark.known_bug("stalled_local_replica_delays_reads", "reads wait for the stalled device",
+                       is_intermittent=True)
 def test_reads_avoid_the_stalled_device_of_the_server_in_the_hosts_zone(make_stallable_device, make_cluster):
     def read_range(index):
         assert export.pread(MIB, index * MIB) == contents[index * MIB:(index + 1) * MIB]

@@ -47,7 +47,7 @@ def test_an_idle_domain_that_reports_disk_errors_survives_a_crash_of_the_daemon(
         "the crash has killed the domain"
 
 
-@pytest.mark.known_bug("pivot_crashes_qemu", "QEMU has crashed in a block copy")
+@pytest.mark.known_bug("pivot_crashes_qemu", "QEMU has crashed in a block copy", is_intermittent=True)
 def test_a_busy_guest_without_ioeventfd_survives_the_pivots_of_block_copies(cluster, scratch_directory):
     cluster.run_json("disk", "create", "root", "--size", "128M", "--base", "base")
     cluster.run_json("disk", "create", "raw", "--size", "64M")

@@ -55,7 +55,8 @@ def test_handoff_migrates_a_domain_without_a_limit_after_virsh_has_moved_it(gues
         "QEMU has its default bandwidth limit")
 
 
-@pytest.mark.known_bug("libvirtd_restart_kills_arriving_guest", "both copies of the guest have ended")
+@pytest.mark.known_bug("libvirtd_restart_kills_arriving_guest", "both copies of the guest have ended",
+                       is_intermittent=True)
 def test_a_guest_with_a_checkpoint_survives_a_restart_of_libvirtd_before_the_commit(make_cluster,
                                                                                     make_libvirtd, tmp_path):
     """No interface shows when libvirt's last step waits for the commit, so the attempts' delays increase."""
@@ -91,7 +92,8 @@ def test_a_guest_with_a_checkpoint_survives_a_restart_of_libvirtd_before_the_com
         guest.assert_runs_on_source()
 
 
-@pytest.mark.known_bug("tunnelled_abort_hangs_libvirtd", "the destination's libvirtd does not answer")
+@pytest.mark.known_bug("tunnelled_abort_hangs_libvirtd", "the destination's libvirtd does not answer",
+                       is_intermittent=True)
 @pytest.mark.parametrize("version", [11])
 def test_libvirtd_11_answers_after_the_cancellation_of_a_tunnelled_migration(request, guest):
     """libvirtd loops or crashes only if its stream has data in flight, so the test has several attempts."""

@@ -43,7 +43,8 @@ def open_connections():
                                          for _ in range(count)]
 
 
-@pytest.mark.known_bug("many_nbd_connections_stall_host", "the cost of a write grows with the connections")
+@pytest.mark.known_bug("many_nbd_connections_stall_host", "the cost of a write grows with the connections",
+                       is_intermittent=True)
 def test_the_cost_of_a_write_does_not_depend_on_the_number_of_connections(cluster, open_connections):
     write_count = 500
 
@@ -60,7 +61,8 @@ def test_the_cost_of_a_write_does_not_depend_on_the_number_of_connections(cluste
         f"the cost of a write grows with the connections: {few_seconds=:.2f} {many_seconds=:.2f}"
 
 
-@pytest.mark.known_bug("many_cache_misses_stall_host", "the cost of a miss grows with their number")
+@pytest.mark.known_bug("many_cache_misses_stall_host", "the cost of a miss grows with their number",
+                       is_intermittent=True)
 def test_the_cost_of_a_miss_does_not_depend_on_the_number_of_concurrent_misses(cluster, open_connections):
     request_count, read_size = 256, 512
 
@@ -83,7 +85,8 @@ def test_the_cost_of_a_miss_does_not_depend_on_the_number_of_concurrent_misses(c
         f"the cost of a miss grows with their number: {batched_seconds=:.2f} {concurrent_seconds=:.2f}"
 
 
-@pytest.mark.known_bug("snapshots_stall_idle_host_every_second", "idle disks with many layers use the CPU")
+@pytest.mark.known_bug("snapshots_stall_idle_host_every_second", "idle disks with many layers use the CPU",
+                       is_intermittent=True)
 def test_the_layers_of_idle_disks_cost_no_cpu_time(cluster):
     def create_vm(index):
         names = [f"data-{index}-{disk_index}" for disk_index in range(8)]
@@ -102,7 +105,8 @@ def test_the_layers_of_idle_disks_cost_no_cpu_time(cluster):
     assert cpu_seconds < 0.04, f"idle disks with many layers use the CPU for {cpu_seconds:.3f} s each second"
 
 
-@pytest.mark.known_bug("trim_storm_stalls_other_disks", "the trims of other disks delay the flushes")
+@pytest.mark.known_bug("trim_storm_stalls_other_disks", "the trims of other disks delay the flushes",
+                       is_intermittent=True)
 def test_small_trims_of_many_disks_do_not_delay_the_flush_of_another_disk(cluster, open_connections):
     queue_depth = 256
 

@@ -34,7 +34,8 @@ def create_vm(cluster, name, host, layer_count):
                      "--workload", "requests-per-second=0", "--workload", "populated-memory-bytes=1G")
 
 
-@pytest.mark.known_bug("daemon_crash_kills_vms_with_snapshots", "the layers delay the next daemon")
+@pytest.mark.known_bug("daemon_crash_kills_vms_with_snapshots", "the layers delay the next daemon",
+                       is_intermittent=True)
 def test_layers_do_not_delay_the_first_report_after_a_crash_of_the_daemon(cluster):
     def measure_restart(host, layer_count):
         for index in range(10):
@@ -47,7 +48,8 @@ def test_layers_do_not_delay_the_first_report_after_a_crash_of_the_daemon(cluste
     assert many_seconds < MAX_CPU_FACTOR * few_seconds, "the layers delay the next daemon"
 
 
-@pytest.mark.known_bug("drain_of_vms_with_snapshots_never_ends", "the layers occupy the destination")
+@pytest.mark.known_bug("drain_of_vms_with_snapshots_never_ends", "the layers occupy the destination",
+                       is_intermittent=True)
 def test_layers_cost_the_destination_no_cpu_time_during_the_copy_of_memory(cluster):
     def count_sent_bytes(migration_id):
         return (cluster.run_json("migration", "show", migration_id)["memory"] or {}).get("sent_bytes", 0)

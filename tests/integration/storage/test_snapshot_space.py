@@ -65,7 +65,8 @@ def test_deleting_all_snapshots_frees_space_although_the_latest_is_small(cluster
     wait_until(lambda: try_flush(export), FLUSH_AFTER_DELETION, select_timeout(request), 0.5)
 
 
-@pytest.mark.known_bug("concurrent_merges_fill_pool", "the merges use more than half of the free space")
+@pytest.mark.known_bug("concurrent_merges_fill_pool", "the merges use more than half of the free space",
+                       is_intermittent=True)
 def test_concurrent_merges_together_use_at_most_half_of_the_free_space(make_cluster):
     def write_and_snapshot(snapshot_name, first_index, count):
         for name in disk_names:

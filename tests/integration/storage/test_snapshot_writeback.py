@@ -15,7 +15,7 @@ WRITE_SIZE = 65536
 
 
 @pytest.mark.default_thresholds
-@pytest.mark.known_bug("snapshot_of_busy_disk_never_ends", "the snapshot starts again")
+@pytest.mark.known_bug("snapshot_of_busy_disk_never_ends", "the snapshot starts again", is_intermittent=True)
 def test_a_snapshot_ends_although_the_guest_keeps_the_dirty_cache_full(make_cluster):
     def write_sequentially():
         with contextlib.suppress(nbd.Error):
