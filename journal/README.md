@@ -613,7 +613,7 @@ They are not part of the counts above.
   [third-restart-kills-stopped-guest](bugs/host/third-restart-kills-stopped-guest.md)
 - **import-export:** [incremental-export-loses-marker](bugs/import-export/incremental-export-loses-marker.md)
 - **migration:** [completed-migration-becomes-failed](bugs/migration/completed-migration-becomes-failed.md),
-  [migration-resumes-guest-in-resize](bugs/migration/migration-resumes-guest-in-resize.md)
+  [migration-resumes-guest-in-resize](bugs/migration/migration-resumes-guest-in-resize.md), [pause-estimate-overflows](bugs/migration/pause-estimate-overflows.md)
 - **openstack:** [reused-image-id-gets-deleted-data](bugs/openstack/reused-image-id-gets-deleted-data.md)
 - **qemu:** [backing-file-is-no-blocker](bugs/qemu/backing-file-is-no-blocker.md), [block-copy-in-drain-crashes-qemu](bugs/qemu/block-copy-in-drain-crashes-qemu.md),
   [cdrom-read-crashes-destination](bugs/qemu/cdrom-read-crashes-destination.md), [client-pause-fails-requests](bugs/qemu/client-pause-fails-requests.md),
@@ -634,7 +634,8 @@ They are not part of the counts above.
   [scsi-zeroing-crashes-destination](bugs/qemu/scsi-zeroing-crashes-destination.md),
   [snapshot-misses-unbound-definition](bugs/qemu/snapshot-misses-unbound-definition.md), [tcg-loses-ram-write](bugs/qemu/tcg-loses-ram-write.md),
   [usb-write-through-never-migrates](bugs/qemu/usb-write-through-never-migrates.md), [vm-snapshot-misses-overlay-writes](bugs/qemu/vm-snapshot-misses-overlay-writes.md),
-  [volume-disk-fails-every-boot](bugs/qemu/volume-disk-fails-every-boot.md), [write-through-lost-on-qcow2-disk](bugs/qemu/write-through-lost-on-qcow2-disk.md)
+  [volume-disk-fails-every-boot](bugs/qemu/volume-disk-fails-every-boot.md), [write-through-lost-on-later-overlay](bugs/qemu/write-through-lost-on-later-overlay.md),
+  [write-through-lost-on-qcow2-disk](bugs/qemu/write-through-lost-on-qcow2-disk.md)
 - **repair:** [corrupt-header-taken-as-torn](bugs/repair/corrupt-header-taken-as-torn.md),
   [declare-lost-drops-flushed-write](bugs/repair/declare-lost-drops-flushed-write.md), [reverted-write-keeps-one-copy](bugs/repair/reverted-write-keeps-one-copy.md),
   [takeover-blocked-recover-empty](bugs/repair/takeover-blocked-recover-empty.md)
@@ -703,8 +704,7 @@ They are not part of the counts above.
   [released-domain-hangs-at-gate](bugs/qemu/released-domain-hangs-at-gate.md), [resize-undoes-suspend](bugs/qemu/resize-undoes-suspend.md),
   [resume-during-restart-fails-requests](bugs/qemu/resume-during-restart-fails-requests.md),
   [transient-domain-reboots-after-power-off](bugs/qemu/transient-domain-reboots-after-power-off.md),
-  [tunnelled-abort-hangs-libvirtd](bugs/qemu/tunnelled-abort-hangs-libvirtd.md), [virsh-reboot-powers-off](bugs/qemu/virsh-reboot-powers-off.md),
-  [write-through-lost-on-later-overlay](bugs/qemu/write-through-lost-on-later-overlay.md)
+  [tunnelled-abort-hangs-libvirtd](bugs/qemu/tunnelled-abort-hangs-libvirtd.md), [virsh-reboot-powers-off](bugs/qemu/virsh-reboot-powers-off.md)
 - **repair:** [recover-fails-on-former-members](bugs/repair/recover-fails-on-former-members.md),
   [truncation-skips-updated-hosts](bugs/repair/truncation-skips-updated-hosts.md), [two-zones-never-rebuild](bugs/repair/two-zones-never-rebuild.md)
 - **rollout:** [old-standby-counts-as-healthy](bugs/rollout/old-standby-counts-as-healthy.md),
