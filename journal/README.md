@@ -181,6 +181,7 @@ Add each new entry to this index. The grouping is model-labelled.
 - [Simulating the 5 TiB storm](decisions/elided-storm.md)
 - [The aged-pool scenario](decisions/aged-pool.md)
 - [The cost of the fault fixes](decisions/cost-of-fault-fixes.md)
+- [The Kiwara scenario on 40 servers](decisions/kiwara-on-40-servers.md)
 
 ## Bugs by cause
 
