@@ -19,6 +19,8 @@ class FaultExposure {
   void watch_vm(VmOracle& vm);
   // The same without the check of reboots, for the clients of a standalone disk.
   void watch_requests(VmOracle& vm);
+  // Must precede the destruction of `vm` if a fault can follow that.
+  void stop_watching(const VmOracle& vm) { histories_.erase(vm.name); }
 
   // Excuses the next boot, and the loss of unflushed writes, of each VM that has a copy on one of `nodes`
   // during the fault. An incoming copy counts once it has loaded the source's state. A migration that

@@ -10,6 +10,7 @@ class StandaloneDisk {
  public:
   // Runs the simulation to create the disk.
   StandaloneDisk(FaultContext& context, GuestOptions options);
+  ~StandaloneDisk() { context_.exposure.stop_watching(oracle_); }
 
   Task<> run_commands(Duration max_interval);
   const Result<>& get_verdict() const { return oracle_.get_verdict(); }
