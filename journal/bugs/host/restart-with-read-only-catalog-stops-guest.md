@@ -12,6 +12,8 @@ elsewhere.
 **Cost.** A host with QEMU guests does not stop while no leader has a writable catalog. A second signal forces the exit and kills them; systemd does
 so after 30 min.
 
+Two older reproductions, `failed_stop_reboots_guest` and `restart_hides_lossy_recovery`, restart a host gracefully during an outage of the catalog. Their setup now waits, and they have no replacement yet.
+
 **Tests.** `ServesTheGuestForAsLongAsTheCatalogIsReadOnly` in `tests/simulation/fleet/graceful_stop_test.cc`.
 `GracefulStopThatTheControllerDidNotHearOfKeepsTheStorageLease` expected the exit. It now expects the wait, then cuts the host off from storage too,
 and keeps its check of the two copies.
